@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Context as _;
 use bytes::Bytes;
 use cbb_evidence::{
-    AnswerSummary, DecodeOptions, RangeStatus, Redaction, Report, RosterStatus, Selection, Threads, TrustRoot,
-    VerifiedBundle, format_time, verify_bundle,
+    AnswerSummary, DecodeOptions, EvidenceError, RangeStatus, Redaction, Report, RosterStatus, Selection, Threads,
+    TrustRoot, VerifiedBundle, VerifyError, format_time, verify_bundle,
 };
 use cbb_format::{FleetId, PublicKey};
+use cbb_spill::SpillVec;
 use serde::Serialize;
 
 use crate::context::Context;
@@ -78,6 +79,8 @@ pub async fn run(arguments: Arguments, _context: &Context) -> CommandResult {
     Ok(ExitStatus::Success)
 }
 
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
 /// Reads and verifies the bundle at `path`. An unusable trust root is bad input; any defect of the
 /// bundle is a failure.
 pub fn open_bundle(path: &Path, trust_root_path: &Path, options: DecodeOptions) -> anyhow::Result<VerifiedBundle> {
@@ -94,9 +97,17 @@ pub fn read_and_verify_bundle(
     let trust_root = read_trust_root()
         .with_context(|| format!("cannot use trust root {}", trust_root_path.display()))
         .map_err(BadInput::new)?;
-    let file = std::fs::read(path).with_context(|| format!("cannot read bundle {}", path.display()))?;
-    let file = Bytes::from(file);
+    let read_file = || {
+        let mut file = std::fs::File::open(path)?;
+        let mut contents = SpillVec::with_capacity(file.metadata()?.len() as usize);
+        std::io::copy(&mut std::io::BufReader::with_capacity(READ_BUFFER_BYTES, &mut file), &mut contents)?;
+        anyhow::Ok(Bytes::from(contents))
+    };
+    let file = read_file().with_context(|| format!("cannot read bundle {}", path.display()))?;
     let bundle = verify_bundle(file.clone(), &trust_root, options, &Threads);
+    if let Err(VerifyError::Evidence(error @ EvidenceError::OutOfSpace(_))) = bundle {
+        anyhow::bail!("cannot verify {}: {error}; set TMPDIR to a larger file system", path.display());
+    }
     // The message of a `VerifyError` already includes its sources.
     Ok((bundle.map_err(|error| anyhow::anyhow!("{} is NOT authentic: {error}", path.display()))?, file))
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use cbb_format::AnchorSummary;
+use cbb_spill::SpillVec;
 use serde::{Deserialize, Serialize};
 
 use crate::{ChainEntry, EntryKind, EntryTime, Interval, TimeBasis, to_signed_time};
@@ -145,7 +146,7 @@ pub struct ClockAnomaly {
 #[derive(Clone, Debug, Default)]
 pub struct Timeline {
     /// One element per entry. Both bounds of `interval` are non-decreasing.
-    pub times: Vec<EntryTime>,
+    pub times: SpillVec<EntryTime>,
     /// The boots with a contradiction, in ascending order.
     pub anomalies: Vec<ClockAnomaly>,
 }
@@ -185,15 +186,15 @@ pub fn estimate_times(entries: &[ChainEntry], anchors: &[Anchor], policy: &Clock
 }
 
 /// Propagates beacons forwards and receipts backwards. The intervals may be empty.
-fn get_proven_times(entry_count: usize, anchors: &[Anchor]) -> Vec<EntryTime> {
+fn get_proven_times(entry_count: usize, anchors: &[Anchor]) -> SpillVec<EntryTime> {
     let unbounded = EntryTime { interval: Interval::UNBOUNDED, proven: Interval::UNBOUNDED, basis: TimeBasis::Proven };
-    let mut times = vec![unbounded; entry_count];
+    let mut times = SpillVec::from_iter(std::iter::repeat_n(unbounded, entry_count));
     for anchor in anchors.iter().filter(|anchor| anchor.is_proven) {
         let proven = &mut times[anchor.index].proven;
         *proven = proven.intersect(anchor.interval);
     }
     let mut earliest = i64::MIN;
-    for time in &mut times {
+    for time in times.iter_mut() {
         earliest = earliest.max(time.proven.earliest);
         time.proven.earliest = earliest;
     }
@@ -411,7 +412,7 @@ impl Timeline {
             let times = &self.times[boot.get_indexes()];
             if times[0].basis == TimeBasis::Unanchored
                 && times[0].interval.latest != i64::MAX
-                && let Err(cause) = boot.apply_wall_clock(&mut times.to_vec())
+                && let Err(cause) = boot.apply_wall_clock(&mut SpillVec::from_iter(times.iter().copied()))
             {
                 self.anomalies.push(ClockAnomaly { indexes: boot.get_indexes(), cause });
             }

@@ -6,6 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use cbb_spill::SpillVec;
+
 use crate::tournament::Tournament;
 use crate::{DependencySource, EntryTime, Interval, NodeId, Track};
 
@@ -13,7 +15,7 @@ use crate::{DependencySource, EntryTime, Interval, NodeId, Track};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CausalOrder {
     /// Every entry once, each after all of its dependencies.
-    pub nodes: Vec<NodeId>,
+    pub nodes: SpillVec<NodeId>,
     /// Entries for which an ordering by `hlc` was dropped, because it contradicted loaded edges.
     /// That needs an unmerged citation. Order through their omitted ancestors is not guaranteed.
     pub conflicts: Vec<NodeId>,
@@ -28,7 +30,7 @@ pub fn sort_causally(tracks: &[Track<'_>]) -> CausalOrder {
         ready: Tournament::new(tracks.len()),
         unscheduled: (0..tracks.len()).rev().collect(),
         order: CausalOrder {
-            nodes: Vec::with_capacity(tracks.iter().map(|track| track.entries.len()).sum()),
+            nodes: SpillVec::with_capacity(tracks.iter().map(|track| track.entries.len()).sum()),
             conflicts: Vec::new(),
         },
     };

@@ -1,26 +1,27 @@
 //! One timestamp per event, for tools that order events by time.
 
 use cbb_evidence::{Answer, Interval};
+use cbb_spill::SpillVec;
 
 /// Returns a time for each listed event, in units of `unit_ns` since the Unix epoch.
 ///
 /// It is the event's `earliest`, raised where necessary to one unit after its predecessor in the
-/// answer. Sorting by it therefore reproduces the causal order. None is before `next_time`, which advances.
-pub(crate) fn assign_causal_times(answer: &Answer, unit_ns: u64, next_time: &mut u64) -> Vec<u64> {
+/// answer. Sorting by it therefore reproduces the causal order.
+pub(crate) fn assign_causal_times(answer: &Answer, unit_ns: u64) -> SpillVec<u64> {
     let intervals = answer.events().map(|event| event.interval());
-    assign_increasing_times(intervals, answer.get_summary().from, unit_ns, next_time)
+    assign_increasing_times(intervals, answer.get_summary().from, unit_ns)
 }
 
 fn assign_increasing_times(
     intervals: impl Iterator<Item = Interval>,
     window_start: i64,
     unit_ns: u64,
-    next_time: &mut u64,
-) -> Vec<u64> {
+) -> SpillVec<u64> {
+    let mut next_time = 0;
     let assign_time = |Interval { earliest, latest }| {
         let time_ns = if earliest > 0 { earliest } else { window_start.min(latest).max(0) };
-        let time = (time_ns as u64).div_ceil(unit_ns).max(*next_time);
-        *next_time = time + 1;
+        let time = (time_ns as u64).div_ceil(unit_ns).max(next_time);
+        next_time = time + 1;
         time
     };
     intervals.map(assign_time).collect()
@@ -33,14 +34,14 @@ mod tests {
     #[test]
     fn raises_effect_whose_interval_starts_before_its_cause() {
         let intervals = [(500, 600), (100, 900), (500, 900), (700, 900)].map(|(from, to)| Interval::new(from, to));
-        assert_eq!(assign_increasing_times(intervals.into_iter(), 0, 1, &mut 0), [500, 501, 502, 700]);
-        assert_eq!(assign_increasing_times(intervals.into_iter(), 0, 300, &mut 0), [2, 3, 4, 5]);
+        assert_eq!(assign_increasing_times(intervals.into_iter(), 0, 1), [500, 501, 502, 700]);
+        assert_eq!(assign_increasing_times(intervals.into_iter(), 0, 300), [2, 3, 4, 5]);
     }
 
     #[test]
     fn replaces_missing_lower_bound_with_window_start() {
         let intervals = [Interval::new(i64::MIN, 40), Interval::UNBOUNDED];
-        assert_eq!(assign_increasing_times(intervals.into_iter(), 100, 1, &mut 0), [40, 100]);
-        assert_eq!(assign_increasing_times(intervals.into_iter(), -5, 1, &mut 0), [0, 1]);
+        assert_eq!(assign_increasing_times(intervals.into_iter(), 100, 1), [40, 100]);
+        assert_eq!(assign_increasing_times(intervals.into_iter(), -5, 1), [0, 1]);
     }
 }

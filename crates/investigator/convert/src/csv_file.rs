@@ -6,7 +6,6 @@ use std::ops::Range;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use cbb_evidence::{Answer, Event, TimeWriter, write_citation_array};
-use cbb_format::Entry;
 
 use crate::encoder::decode_text;
 use crate::table::DELAY_COLUMNS;
@@ -54,35 +53,27 @@ const VALUE_WORDS: [&str; 28] = [
 ];
 
 /// Writes RFC 4180 CSV with one row per event. The format has no room for the coverage.
-pub struct CsvEncoder {
-    /// The positions of the answer's events in the file.
-    positions: Range<usize>,
-    is_first: bool,
-}
+pub struct CsvEncoder;
 
 impl FileEncoder for CsvEncoder {
     type Part = Vec<u8>;
     type Writer = ();
     const PART_BYTES: usize = 1 << 20;
 
-    fn start_file(answer: &Answer) -> Result<(Self, ()), ExportError> {
-        Ok((Self { positions: 0..answer.len(), is_first: true }, ()))
-    }
-
-    fn continue_file(&self, answer: &Answer) -> Result<Self, ExportError> {
-        Ok(Self { positions: self.positions.end..self.positions.end + answer.len(), is_first: false })
+    fn start_file(_: &Answer) -> Result<(Self, ()), ExportError> {
+        Ok((Self, ()))
     }
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<Vec<u8>, ExportError> {
         let mut output = Vec::with_capacity(2 * Self::PART_BYTES);
-        if self.is_first && positions.start == 0 {
+        if positions.start == 0 {
             output.extend_from_slice(HEADER.as_bytes());
         }
         let mut writer = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
         let (mut row, mut payloads) = (Row::default(), answer.payload_reader());
         for position in positions {
             let event = answer.get_event(position);
-            row.set_event(self.positions.start + position, &event, &payloads.read_entry(&event)?);
+            row.set_event(position, &event, payloads.read(&event)?);
             writer.write_byte_record(&row.cells).expect("all rows have the same length");
         }
         Ok(writer.into_inner().expect("writing to a Vec cannot fail"))
@@ -108,8 +99,7 @@ struct Row {
 }
 
 impl Row {
-    fn set_event(&mut self, position: usize, event: &Event<'_>, entry: &Entry<'_>) {
-        let payload = entry.payload.get_bytes();
+    fn set_event(&mut self, position: usize, event: &Event<'_>, payload: Option<&[u8]>) {
         self.cells.clear();
         self.push_integer(position as u64);
         self.push_text(event.robot());
@@ -138,7 +128,7 @@ impl Row {
         self.push_text(event.source().unwrap_or_default());
         let pose = event.pose().map(|pose| <[f64; 3]>::from(pose.to_metres()));
         (0..3).for_each(|index| self.push_json(pose.map(|pose| pose[index])));
-        self.push_json(Some(entry.subjects).filter(|subjects| !subjects.is_empty()));
+        self.push_json(Some(Vec::from_iter(event.subjects())).filter(|subjects| !subjects.is_empty()));
         if event.citations().len() > 0 {
             write_citation_array(event, &mut self.cell);
         }

@@ -41,9 +41,6 @@ pub trait FileEncoder: Send + Sync + Sized + 'static {
     /// Prepares the encoding of `answer`, which `encode_part` must also get.
     fn start_file(answer: &Answer) -> Result<(Self, Self::Writer), ExportError>;
 
-    /// Returns the encoder of `answer`, which is the slice after this encoder's of a result that does not fit in memory.
-    fn continue_file(&self, answer: &Answer) -> Result<Self, ExportError>;
-
     /// Encodes the listed events at `positions`.
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<Self::Part, ExportError>;
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use cbb_evidence::{Answer, Event};
 use cbb_format::{ChainId, ChannelSchema, OriginalTimes, SchemaDefinition};
+use cbb_spill::SpillVec;
 use mcap::records::{MessageHeader, Metadata};
 use mcap::write::NoSeek;
 
@@ -19,8 +20,7 @@ const CHUNK_BYTES: u64 = 1 << 20;
 #[derive(Default)]
 pub struct McapEncoder {
     /// One element per listed event.
-    log_times: Vec<u64>,
-    next_log_time: u64,
+    log_times: SpillVec<u64>,
     /// The schema entries by chain, described event type and sequence number.
     schemas: HashMap<ChainId, HashMap<String, BTreeMap<u64, Option<ChannelSchema>>>>,
     has_several_robots: bool,
@@ -65,16 +65,11 @@ impl FileEncoder for McapEncoder {
 
     fn start_file(answer: &Answer) -> Result<(Self, McapWriter), ExportError> {
         let mut robots = answer.events().map(|event| event.robot());
-        let has_several_robots = robots.next().is_some_and(|first| robots.any(|robot| robot != first))
-            || (answer.is_slice() && answer.get_summary().selected.len() > 1);
-        let mut encoder = Self { has_several_robots, ..Self::default() }.continue_file(answer)?;
+        let has_several_robots = robots.next().is_some_and(|first| robots.any(|robot| robot != first));
+        let mut encoder = Self { has_several_robots, log_times: assign_causal_times(answer, 1), ..Self::default() };
+        encoder.load_schemas(answer)?;
         let is_ros2_message = |event| encoder.find_schema(&event).is_some_and(|(_, schema)| is_ros2_channel(schema));
-        // Later slices can have the events of any schema that is in force.
-        let mut schemas = encoder.schemas.values().flat_map(HashMap::values).flat_map(BTreeMap::values).flatten();
-        encoder.is_ros2 = match answer.is_slice() {
-            true => schemas.any(is_ros2_channel),
-            false => !encoder.schemas.is_empty() && answer.events().any(is_ros2_message),
-        };
+        encoder.is_ros2 = !encoder.schemas.is_empty() && answer.events().any(is_ros2_message);
 
         let output = SharedBuffer::default();
         let mut file = mcap::WriteOptions::new()
@@ -89,14 +84,6 @@ impl FileEncoder for McapEncoder {
         file.write_metadata(&Metadata { name: COVERAGE_KEY.into(), metadata })?;
         let topic_names = encoder.is_ros2.then(TopicNames::default);
         Ok((encoder, McapWriter { file, output, topic_names, redacted_count: 0 }))
-    }
-
-    fn continue_file(&self, answer: &Answer) -> Result<Self, ExportError> {
-        let mut next_log_time = self.next_log_time;
-        let log_times = assign_causal_times(answer, 1, &mut next_log_time);
-        let mut encoder = Self { log_times, next_log_time, schemas: self.schemas.clone(), ..*self };
-        encoder.load_schemas(answer)?;
-        Ok(encoder)
     }
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<McapPart, ExportError> {

@@ -1,7 +1,6 @@
 //! Parquet with the columns of the Arrow table, one row group per part.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use cbb_evidence::Answer;
 use parquet::arrow::ArrowWriter;
@@ -20,9 +19,7 @@ const OPAQUE_COLUMNS: [&str; 2] = ["hash", "payload"];
 
 /// Writes Parquet. The file's key-value metadata has the coverage.
 pub struct ParquetEncoder {
-    factory: Arc<ArrowRowGroupWriterFactory>,
-    /// The positions of the answer's events in the file.
-    positions: Range<usize>,
+    factory: ArrowRowGroupWriterFactory,
 }
 
 /// The file that row groups are appended to.
@@ -45,18 +42,14 @@ impl FileEncoder for ParquetEncoder {
                 .set_column_dictionary_enabled(column.into(), false)
                 .set_column_statistics_enabled(column.into(), EnabledStatistics::None);
         }
-        let (output, schema) = (SharedBuffer::default(), build_event_batch(answer, 0..0, 0)?.schema());
+        let (output, schema) = (SharedBuffer::default(), build_event_batch(answer, 0..0)?.schema());
         let writer = ArrowWriter::try_new(output.clone(), schema, Some(properties.build()))?;
         let (file, factory) = writer.into_serialized_writer()?;
-        Ok((Self { factory: Arc::new(factory), positions: 0..answer.len() }, ParquetWriter { file, output }))
-    }
-
-    fn continue_file(&self, answer: &Answer) -> Result<Self, ExportError> {
-        Ok(Self { factory: self.factory.clone(), positions: self.positions.end..self.positions.end + answer.len() })
+        Ok((Self { factory }, ParquetWriter { file, output }))
     }
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<Self::Part, ExportError> {
-        let batch = build_event_batch(answer, positions, self.positions.start)?;
+        let batch = build_event_batch(answer, positions)?;
         // The row group's index matters only to encryption.
         let mut column_writers = self.factory.create_column_writers(0)?.into_iter();
         let mut chunks = Vec::new();

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::{Not, Range};
 
 use cbb_evidence::{Answer, Event, EventId, format_time};
+use cbb_spill::SpillVec;
 use serde::Serialize;
 use serde_json::json;
 
@@ -20,21 +21,15 @@ const EVENT_PROCESS_ID: u32 = 2;
 const WINDOW_THREAD_ID: usize = 3;
 
 /// Writes a trace for Perfetto. The coverage is in its metadata, and is also drawn as tracks.
-#[derive(Default)]
 pub struct PerfettoEncoder {
     /// The Unix time of the trace's zero. Viewers lose precision on absolute times.
     origin_us: u64,
     /// One Unix time per listed event.
-    times_us: Vec<u64>,
-    next_time_us: u64,
-    /// The number of events in the file before those of the answer, or `None` for the first answer.
-    offset: Option<usize>,
+    times_us: SpillVec<u64>,
     /// The track of each robot.
     thread_ids: HashMap<String, usize>,
-    /// The tracks that no earlier answer has named.
-    new_thread_ids: Range<usize>,
-    /// The position of each cited entry, if the answer lists it.
-    target_positions: HashMap<EventId, Option<usize>>,
+    /// For each track of the answer: the position of each of its entries up to the last listed one.
+    positions: Vec<SpillVec<Option<u32>>>,
 }
 
 #[derive(Serialize)]
@@ -84,39 +79,24 @@ impl FileEncoder for PerfettoEncoder {
     const PART_BYTES: usize = 2 << 20;
 
     fn start_file(answer: &Answer) -> Result<(Self, ()), ExportError> {
+        let times_us = assign_causal_times(answer, NANOSECONDS_PER_MICROSECOND);
+        let origin_us = convert_to_microseconds(answer.get_summary().from).min(*times_us.first().unwrap_or(&u64::MAX));
+        let robots = answer.get_robots().iter().filter(|robot| robot.get_entry_count() > 0);
         let first_thread_id = WINDOW_THREAD_ID + 1 + answer.get_summary().incomplete.len();
-        let encoder = Self { new_thread_ids: 0..first_thread_id, ..Self::default() }.continue_file(answer)?;
-        let first_time_us = *encoder.times_us.first().unwrap_or(&u64::MAX);
-        let origin_us = convert_to_microseconds(answer.get_summary().from).min(first_time_us);
-        Ok((Self { origin_us, next_time_us: encoder.next_time_us.max(origin_us), offset: None, ..encoder }, ()))
-    }
-
-    fn continue_file(&self, answer: &Answer) -> Result<Self, ExportError> {
-        let (mut next_time_us, mut thread_ids) = (self.next_time_us, self.thread_ids.clone());
-        let times_us = assign_causal_times(answer, NANOSECONDS_PER_MICROSECOND, &mut next_time_us);
-        let mut new_thread_ids = self.new_thread_ids.end..self.new_thread_ids.end;
-        for robot in answer.get_robots().iter().filter(|robot| robot.get_entry_count() > 0) {
-            thread_ids.entry(robot.get_record().name.clone()).or_insert_with(|| {
-                new_thread_ids.end += 1;
-                new_thread_ids.end - 1
-            });
+        let thread_ids = robots.map(|robot| robot.get_record().name.clone()).zip(first_thread_id..).collect();
+        let mut positions = Vec::new();
+        for (position, &EventId { track, index }) in (0..).zip(answer.get_event_ids()) {
+            positions.resize_with(positions.len().max(track as usize + 1), SpillVec::new);
+            positions[track as usize].resize(index as usize, None);
+            positions[track as usize].push(Some(position));
         }
-        let targets = answer.events().flat_map(|event| event.citations()).filter_map(|citation| citation.target);
-        let mut target_positions: HashMap<_, _> = targets.map(|target| (target, None)).collect();
-        for (position, event) in answer.events().enumerate() {
-            if let Some(target_position) = target_positions.get_mut(&event.id()) {
-                *target_position = Some(position);
-            }
-        }
-        let (origin_us, offset) = (self.origin_us, Some(self.offset.unwrap_or(0) + self.times_us.len()));
-        Ok(Self { origin_us, times_us, next_time_us, offset, thread_ids, new_thread_ids, target_positions })
+        Ok((Self { origin_us, times_us, thread_ids, positions }, ()))
     }
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<Vec<u8>, ExportError> {
-        let starts_file = self.offset.is_none() && positions.start == 0;
-        let mut output = if starts_file { self.encode_header(answer) } else { Vec::new() };
+        let mut output = if positions.start == 0 { self.encode_header(answer) } else { Vec::new() };
         for name in answer.get_robots().iter().filter(|_| positions.start == 0).map(|robot| &robot.get_record().name) {
-            if let Some(&tid) = self.thread_ids.get(name).filter(|tid| self.new_thread_ids.contains(tid)) {
+            if let Some(&tid) = self.thread_ids.get(name) {
                 write_record(&name_track("thread_name", EVENT_PROCESS_ID, tid, name), &mut output);
             }
         }
@@ -171,8 +151,11 @@ impl PerfettoEncoder {
         let event = answer.get_event(position);
         let (mut target_positions, mut citations_without_flow) = (Vec::new(), Vec::new());
         for citation in event.citations() {
-            match citation.target.and_then(|target| self.target_positions[&target]) {
-                Some(target_position) => target_positions.push(target_position),
+            match citation
+                .target
+                .and_then(|target| *self.positions.get(target.track as usize)?.get(target.index as usize)?)
+            {
+                Some(target_position) => target_positions.push(target_position as usize),
                 None => {
                     let (robot, status) = (citation.robot.unwrap_or("?"), citation.status.as_str());
                     citations_without_flow.push(format!("{robot}:{} ({status})", citation.token.sequence));
@@ -197,7 +180,7 @@ impl PerfettoEncoder {
 
         let name = if event.get_vehicle().is_some() { "matched by a bridge" } else { "citation" };
         for (index, target_position) in target_positions.into_iter().enumerate() {
-            let id = (self.offset.unwrap_or(0) + position) * cbb_format::limits::MAX_CITATIONS + index;
+            let id = position * cbb_format::limits::MAX_CITATIONS + index;
             for (ph, (tid, ts)) in [("s", locate_event(target_position)), ("f", (tid, ts))] {
                 write_record(&FlowEnd { ph, cat: "citation", name, id, pid, tid, ts, bp: "e" }, output);
             }

@@ -24,15 +24,11 @@ pub(crate) const DELAY_COLUMNS: [(&str, DelayBound); 2] =
 /// The answer should keep its payloads: otherwise each batch decompresses its segments again.
 pub fn build_event_batches(answer: &Answer, executor: &impl Executor) -> Result<Vec<RecordBatch>, EvidenceError> {
     let starts = (0..answer.len().max(1)).step_by(BATCH_ROW_COUNT).collect();
-    executor.try_map(starts, |start| build_event_batch(answer, start..answer.len().min(start + BATCH_ROW_COUNT), 0))
+    executor.try_map(starts, |start| build_event_batch(answer, start..answer.len().min(start + BATCH_ROW_COUNT)))
 }
 
-/// Converts the listed events at `positions`, and adds `offset` to their `position` column.
-pub(crate) fn build_event_batch(
-    answer: &Answer,
-    positions: Range<usize>,
-    offset: usize,
-) -> Result<RecordBatch, EvidenceError> {
+/// Converts the listed events at `positions`.
+pub(crate) fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Result<RecordBatch, EvidenceError> {
     let events: Vec<_> = positions.clone().map(|position| answer.get_event(position)).collect();
     let events = &events[..];
     let [subjects, payloads] = build_subjects_and_payloads(answer, events)?;
@@ -46,7 +42,7 @@ pub(crate) fn build_event_batch(
         Arc::new(events.iter().map(|event| Some(get(event.pose()?.to_metres()))).collect::<Float64Array>())
     };
     let columns: [(&str, ArrayRef, bool); 27] = [
-        ("position", build_integers(positions.map(|position| (offset + position) as u64)), false),
+        ("position", build_integers(positions.map(|position| position as u64)), false),
         ("robot", build_texts(events.iter().map(|event| Some(event.robot()))), false),
         ("chain", build_hashes(events.iter().map(|event| event.chain().0)), false),
         ("boot", build_integers(events.iter().map(|event| event.boot().into())), false),
@@ -126,9 +122,8 @@ fn build_subjects_and_payloads<'a>(answer: &'a Answer, events: &[Event<'a>]) -> 
     let mut payloads = LargeBinaryBuilder::with_capacity(events.len(), events.iter().map(Event::estimate_length).sum());
     let mut reader = answer.payload_reader();
     for event in events {
-        let entry = reader.read_entry(event)?;
-        subjects.append_value(entry.subjects.iter().map(Some));
-        payloads.append_option(entry.payload.get_bytes());
+        subjects.append_value(event.subjects().map(Some));
+        payloads.append_option(reader.read(event)?);
     }
     Ok([Arc::new(subjects.finish()), Arc::new(payloads.finish())])
 }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, OnceLock};
 
 use cbb_causality::{Dependency, DependencySource, Track, sort_causally};
+use cbb_spill::SpillVec;
 
 use crate::citation::TrackTable;
 use crate::listing::{Listing, Listings};
@@ -21,11 +22,11 @@ pub struct Answer {
     pub(crate) table: TrackTable,
     pub(crate) listings: Listings,
     /// One element per track.
-    dependencies: Vec<Vec<Dependency>>,
+    dependencies: Vec<SpillVec<Dependency>>,
     /// Every loaded entry, in causal order.
-    loaded: Vec<EventId>,
+    loaded: SpillVec<EventId>,
     /// The listed entries, in causal order.
-    listed: Vec<EventId>,
+    listed: SpillVec<EventId>,
     pub(crate) summary: AnswerSummary,
     /// For each robot: whether a bundle holds it as excerpts. Computed at the first export.
     pub(crate) excerpted_robots: OnceLock<Vec<bool>>,
@@ -35,7 +36,6 @@ pub struct Answer {
     pub(crate) withheld: Vec<EventId>,
     /// The entries whose header is outside it too, sorted.
     pub(crate) hidden: Vec<EventId>,
-    is_slice: bool,
 }
 
 /// Authenticates `evidence` and answers its selection.
@@ -88,7 +88,6 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
         payloads,
         withheld: Vec::new(),
         hidden: Vec::new(),
-        is_slice: false,
     };
     for step in answer.check_path()? {
         answer.listings.set(step, Listing::Result);
@@ -104,7 +103,7 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
     Ok(answer)
 }
 
-fn list_tracks<'a>(robots: &'a [DecodedRobot], dependencies: &'a [Vec<Dependency>]) -> Vec<Track<'a>> {
+fn list_tracks<'a>(robots: &'a [DecodedRobot], dependencies: &'a [SpillVec<Dependency>]) -> Vec<Track<'a>> {
     let branches = robots.iter().flat_map(|robot| &robot.branches).zip(dependencies);
     branches
         .map(|(branch, dependencies)| Track { entries: &branch.entries, times: &branch.timeline.times, dependencies })
@@ -112,10 +111,10 @@ fn list_tracks<'a>(robots: &'a [DecodedRobot], dependencies: &'a [Vec<Dependency
 }
 
 /// Returns the edges into the entries of `track`, and the points at which omitted entries precede them.
-fn list_dependencies(robots: &[DecodedRobot], table: &TrackTable, track: u32) -> Vec<Dependency> {
+fn list_dependencies(robots: &[DecodedRobot], table: &TrackTable, track: u32) -> SpillVec<Dependency> {
     let (robot_index, branch_index) = table.get_indexes(track);
     let (robot, branch) = table.get_branch(robots, track);
-    let mut dependencies = Vec::new();
+    let mut dependencies = SpillVec::new();
     if let Some(parent) = branch.parent {
         let parent = EventId { track: table.get_track(robot_index, parent.branch), index: parent.index as u32 };
         dependencies.push(Dependency { index: 0, source: DependencySource::Predecessor(parent) });
@@ -153,16 +152,6 @@ impl Answer {
         let listed_count = self.listed.len();
         self.listed.retain(|&id| self.listings.get(id) != Listing::Omitted);
         self.summary.context_count -= listed_count - self.listed.len();
-    }
-
-    /// Makes this answer one slice of the result that `summary` describes. It then lists only `ids`.
-    pub fn reduce_to_slice(&mut self, ids: Vec<EventId>, summary: AnswerSummary) {
-        (self.listed, self.summary, self.is_slice) = (ids, summary, true);
-    }
-
-    /// Returns whether other answers list further events of the summary's result.
-    pub fn is_slice(&self) -> bool {
-        self.is_slice
     }
 
     /// Returns the number of listed events, context included.

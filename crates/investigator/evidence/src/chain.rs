@@ -3,6 +3,7 @@
 use cbb_causality::{ChainEntry, EntryKind, Timeline};
 use cbb_format::system::SystemEvent;
 use cbb_format::{ChainId, Hash, Header, SequenceRange, SequenceSet, StreamClass};
+use cbb_spill::SpillVec;
 
 use crate::segment::LoadedSegment;
 use crate::{BundleVersion, Reason, RobotRecord};
@@ -33,8 +34,8 @@ pub(crate) struct Branch {
     pub class: StreamClass,
     /// The latest entry of another branch that precedes this branch in the chain.
     pub parent: Option<Position>,
-    pub entries: Vec<ChainEntry>,
-    pub locations: Vec<Location>,
+    pub entries: SpillVec<ChainEntry>,
+    pub locations: SpillVec<Location>,
     pub timeline: Timeline,
     /// The sequence and the index of the first entry after each hole. Searching this short list
     /// touches far fewer cache lines than searching `entries`.
@@ -109,7 +110,7 @@ pub(crate) fn link_segments(
     record: &RobotRecord,
     version: BundleVersion,
 ) -> Option<Vec<Branch>> {
-    let mut parts = Vec::with_capacity(segments.len());
+    let mut parts = SpillVec::with_capacity(segments.len());
     for (index, loaded) in segments.iter().enumerate() {
         let sealed_count = loaded.get_sealed_count();
         let classes =
@@ -118,7 +119,7 @@ pub(crate) fn link_segments(
             .extend(classes.into_iter().filter(|(_, rows)| !rows.is_empty()).map(|(class, rows)| (class, index, rows)));
     }
     // The best class comes first, so that an entry that is held twice gets that class.
-    parts.sort_by_cached_key(|(class, index, rows)| {
+    parts.sort_by_key(|(class, index, rows)| {
         let LoadedSegment { segment, decoded, is_saved, .. } = &segments[*index];
         (
             segment.chain,
@@ -219,8 +220,8 @@ impl Linker<'_> {
             chain,
             class,
             parent,
-            entries: Vec::with_capacity(capacity),
-            locations: Vec::with_capacity(capacity),
+            entries: SpillVec::with_capacity(capacity),
+            locations: SpillVec::with_capacity(capacity),
             timeline: Timeline::default(),
             run_starts: Vec::new(),
         });

@@ -110,7 +110,7 @@ impl Assessor<'_> {
             let times = &branch.timeline.times;
             let start = times.partition_point(|time| time.interval.earliest <= from);
             let mut indexes = start..times.partition_point(|time| time.interval.latest < to);
-            indexes.any(|index| !is_system_type(self.robot.get_entry(branch.locations[index]).event_type))
+            indexes.any(|index| !is_system_type(self.robot.get_entry(branch.locations[index]).event_type()))
         };
         self.site_windows.iter().any(|window| window.from <= from && to <= window.to)
             && !self.robot.branches.iter().any(has_event)
@@ -128,7 +128,7 @@ impl Assessor<'_> {
                     span.reason = Reason::NotSealed;
                 }
                 let location = trunk.zip(span.previous_index).map(|(trunk, index)| trunk.locations[index]);
-                self.add_missing_span(span, location.map_or("", |location| robot.get_entry(location).zone));
+                self.add_missing_span(span, location.map_or("", |location| robot.get_entry(location).zone()));
             }
             self.coverage.basis = self.coverage.basis.max(get_bracket_basis(entries, times, self.window));
         }

@@ -40,6 +40,9 @@ pub enum EvidenceError {
     /// Two records have the same robot or the same chain.
     #[error("{0} is listed twice")]
     Duplicate(String),
+    /// The evidence fits neither in memory nor in temporary files. That says nothing about its authenticity.
+    #[error("the evidence is too large to evaluate here: {0}")]
+    OutOfSpace(#[from] cbb_spill::OutOfSpace),
     /// The evidence has more entries or branches than can be evaluated.
     #[error("robot {robot:?} has more than {limit} {field}")]
     LimitExceeded { robot: String, field: &'static str, limit: usize },

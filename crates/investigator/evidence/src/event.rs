@@ -1,8 +1,9 @@
 //! A borrowed view of one loaded entry.
 
-use cbb_format::{ChainId, Entry, Hash, Header, Name, Payload, Pose, StreamClass, Token};
+use cbb_format::{ChainId, Hash, Header, Pose, StreamClass, Token};
 
 use crate::chain::Branch;
+use crate::entry_table::LoadedEntry;
 use crate::listing::Listing;
 use crate::segment::LoadedSegment;
 use crate::{Answer, CitationStatus, DecodedRobot, Delay, EventCitation, EventId, Interval, TimeBasis};
@@ -40,7 +41,7 @@ impl<'a> Event<'a> {
     }
 
     #[inline]
-    pub(crate) fn get_entry(&self) -> Entry<'a> {
+    pub(crate) fn get_entry(&self) -> LoadedEntry<'a> {
         self.segment.decoded.get_entry(self.row)
     }
 
@@ -56,7 +57,7 @@ impl<'a> Event<'a> {
     /// About how many bytes the entry has uncompressed, for sizing buffers and dividing files.
     #[inline]
     pub fn estimate_length(&self) -> usize {
-        self.segment.decoded.estimate_entry_length(self.row)
+        self.get_entry().estimate_length()
     }
 
     /// The robot's name.
@@ -102,17 +103,17 @@ impl<'a> Event<'a> {
 
     /// The event type.
     pub fn event_type(&self) -> &'a str {
-        self.get_entry().event_type
+        self.get_entry().event_type()
     }
 
     /// The zone, if the robot has named one.
     pub fn zone(&self) -> Option<&'a str> {
-        Some(self.get_entry().zone).filter(|zone| !zone.is_empty())
+        Some(self.get_entry().zone()).filter(|zone| !zone.is_empty())
     }
 
     /// The process that recorded the event, if it has a name.
     pub fn source(&self) -> Option<&'a str> {
-        Some(self.get_entry().source).filter(|source| !source.is_empty())
+        Some(self.get_entry().source()).filter(|source| !source.is_empty())
     }
 
     /// The pose, if the entry has one.
@@ -120,9 +121,9 @@ impl<'a> Event<'a> {
         self.header().pose
     }
 
-    /// The first robot that the entry concerns. A [`PayloadReader`](crate::PayloadReader) reads all of them.
-    pub fn first_subject(&self) -> Option<&'a str> {
-        self.get_entry().subjects.first().map(Name::as_str)
+    /// The robots that the entry concerns.
+    pub fn subjects(&self) -> impl ExactSizeIterator<Item = &'a str> + Clone + use<'a> {
+        self.get_entry().subjects()
     }
 
     /// The hybrid logical clock.
@@ -200,8 +201,7 @@ impl<'a> Event<'a> {
 
     /// Whether the evidence has only the payload's digest, or the answer withholds the payload.
     pub fn is_redacted(&self) -> bool {
-        self.is_withheld()
-            || (self.segment.decoded.has_redaction() && matches!(self.get_entry().payload, Payload::Redacted { .. }))
+        self.is_withheld() || self.get_entry().get_payload_range().is_none()
     }
 
     pub(crate) fn get_class(&self) -> StreamClass {
@@ -257,13 +257,13 @@ impl<'a> Event<'a> {
             Listing::Result => answer.header.context_depth > 0,
             listing => listing == Listing::Context,
         };
-        self.get_entry().citations.iter().map(move |citation| {
-            let mut resolved = answer.table.resolve(&answer.robots, &citation.token);
+        self.get_entry().citations().iter().map(move |token| {
+            let mut resolved = answer.table.resolve(&answer.robots, token);
             // A token that loaded entries contradict can still match an entry of another branch.
             if resolved.target.is_none() && !were_targets_looked_up {
                 resolved.status = CitationStatus::Unchecked;
             }
-            if resolved.status.is_target_absent() && answer.header.omitted_targets.contains(&citation.token) {
+            if resolved.status.is_target_absent() && answer.header.omitted_targets.contains(token) {
                 resolved.status = CitationStatus::Resolved;
             }
             let is_absence_known = answer.header.is_fork_absence_confirmed

@@ -31,10 +31,10 @@ impl<'a> ExcerptWriter<'a> {
         time: Interval,
         is_withheld: bool,
     ) -> Result<EvidenceSegment, FormatError> {
-        if !loaded.has_payloads && !self.scratch_source.replace(loaded).is_some_and(|it| std::ptr::eq(it, loaded)) {
+        if !self.scratch_source.replace(loaded).is_some_and(|it| std::ptr::eq(it, loaded)) {
             self.scratch.decode_unverified(&loaded.segment)?;
         }
-        let mut entry = if loaded.has_payloads { &loaded.decoded } else { &self.scratch }.get_entry(row);
+        let mut entry = self.scratch.get_entry(row);
         let sequence = entry.header.sequence;
         entry.payload = match is_withheld {
             true => Payload::Redacted { digest: entry.payload.compute_digest(sequence) },
@@ -48,14 +48,10 @@ impl<'a> ExcerptWriter<'a> {
 
 impl DecodedRobot {
     /// Replaces the segments of a robot that gives only context with excerpts of the entries at
-    /// `sequences`, and returns their encoded size. Any other robot stays as it is.
-    pub fn reduce_to_excerpts(
-        &mut self,
-        header: &EvidenceHeader,
-        sequences: &[u64],
-    ) -> Result<Option<usize>, EvidenceError> {
+    /// `sequences`. Any other robot stays as it is.
+    pub fn reduce_to_excerpts(&mut self, header: &EvidenceHeader, sequences: &[u64]) -> Result<(), EvidenceError> {
         if !self.can_be_excerpted(header) {
-            return Ok(None);
+            return Ok(());
         }
         let (trunk, mut writer) = (&self.branches[0], ExcerptWriter::default());
         let excerpts = sequences.iter().filter_map(|&sequence| trunk.search(sequence)).map(|index| {
@@ -64,9 +60,8 @@ impl DecodedRobot {
         });
         let excerpts: Vec<_> = (excerpts.collect::<Result<_, _>>())
             .map_err(|cause| EvidenceError::InvalidSegment { robot: self.record.name.clone(), cause })?;
-        let byte_count = excerpts.iter().map(|excerpt| excerpt.bytes.len()).sum();
-        self.segments = Vec::new();
-        self.add_segments(header, excerpts).map(|()| Some(byte_count))
+        self.segments = Default::default();
+        self.add_segments(header, excerpts)
     }
 
     fn can_be_excerpted(&self, header: &EvidenceHeader) -> bool {

@@ -68,14 +68,14 @@ impl<'a> EventWriter<'a> {
 
     /// Appends one JSON object, on one line and without a terminator.
     pub fn write(&mut self, event: &Event<'a>, output: &mut Vec<u8>) -> Result<(), EvidenceError> {
-        let entry = self.payloads.read_entry(event)?;
+        let (header, payload) = (event.header(), self.payloads.read(event)?);
         write_string(b"{\"robot\":", Some(event.robot()), output);
         write_hash(b",\"chain\":", &event.chain().0, output);
-        write_integer(b",\"boot\":", entry.header.boot.into(), output);
-        write_integer(b",\"sequence\":", entry.header.sequence, output);
+        write_integer(b",\"boot\":", header.boot.into(), output);
+        write_integer(b",\"sequence\":", header.sequence, output);
         write_hash(b",\"hash\":", &event.hash().0, output);
-        write_string(b",\"type\":", Some(entry.event_type), output);
-        write_string(b",\"zone\":", Some(entry.zone).filter(|zone| !zone.is_empty()), output);
+        write_string(b",\"type\":", Some(event.event_type()), output);
+        write_string(b",\"zone\":", event.zone(), output);
         output.extend_from_slice(if event.is_saved() { b",\"saved\":true" } else { b",\"saved\":false" });
         output.extend_from_slice(if self.marks_context && event.is_context() {
             b",\"context\":true"
@@ -88,31 +88,31 @@ impl<'a> EventWriter<'a> {
         self.interval_writer.write(event.interval().latest, output);
         write_string(b",\"time_basis\":", Some(event.time_basis().as_str()), output);
         output.extend_from_slice(b",\"wall_time\":");
-        self.wall_time_writers[event.id().track as usize].write(entry.header.wall_time, output);
+        self.wall_time_writers[event.id().track as usize].write(header.wall_time, output);
 
         let flags: [(bool, &[u8]); 7] = [
             (event.is_forked(), b",\"forked\":true"),
             (event.is_unsealed(), b",\"unsealed\":true"),
             (event.is_after_revocation(), b",\"after_revocation\":true"),
-            (entry.header.flags.urgent, b",\"urgent\":true"),
-            (entry.header.flags.retained, b",\"retained\":true"),
-            (entry.header.flags.observed, b",\"observed\":true"),
-            (entry.payload.get_bytes().is_none(), b",\"redacted\":true,\"payload_base64\":null"),
+            (header.flags.urgent, b",\"urgent\":true"),
+            (header.flags.retained, b",\"retained\":true"),
+            (header.flags.observed, b",\"observed\":true"),
+            (payload.is_none(), b",\"redacted\":true,\"payload_base64\":null"),
         ];
         flags.iter().filter(|(is_set, _)| *is_set).for_each(|(_, text)| output.extend_from_slice(text));
-        if !entry.source.is_empty() {
-            write_string(b",\"source\":", Some(entry.source), output);
+        if let Some(source) = event.source() {
+            write_string(b",\"source\":", Some(source), output);
         }
-        if let Some((x, y, heading)) = entry.header.pose.map(|pose| pose.to_metres()) {
+        if let Some((x, y, heading)) = header.pose.map(|pose| pose.to_metres()) {
             write_value(b",\"pose\":{\"x\":", &x, output);
             write_value(b",\"y\":", &y, output);
             write_value(b",\"heading\":", &heading, output);
             output.push(b'}');
         }
-        if !entry.subjects.is_empty() {
-            write_value(b",\"subjects\":", &entry.subjects, output);
+        if event.subjects().len() > 0 {
+            write_value(b",\"subjects\":", &Vec::from_iter(event.subjects()), output);
         }
-        if let Some(payload) = entry.payload.get_bytes() {
+        if let Some(payload) = payload {
             output.extend_from_slice(b",\"payload_base64\":\"");
             base64_simd::STANDARD.encode_append(payload, output);
             output.push(b'"');

@@ -2,7 +2,7 @@
 //!
 //! A node gathers [`Evidence`] from replicas; the verifier reads it from a bundle. Both then call
 //! the same code to get an [`Answer`]. `docs/bundle-format.md` specifies the bytes and the rules.
-//! This crate performs no I/O and needs no async runtime.
+//! This crate needs no async runtime. Its only I/O is that of `cbb-spill`, for evidence beyond the memory limit.
 
 mod answer;
 mod bundle;
@@ -10,6 +10,7 @@ mod chain;
 mod citation;
 mod coverage;
 mod difference;
+mod entry_table;
 mod error;
 mod event;
 mod evidence;

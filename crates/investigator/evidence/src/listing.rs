@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cbb_format::Token;
 use cbb_format::system::is_system_type;
-use cbb_format::{Entry, Token};
+use cbb_spill::SpillVec;
 
 use crate::citation::TrackTable;
+use crate::entry_table::LoadedEntry;
 use crate::outlined_citation::OutlinedTargets;
 use crate::robot::IndexedCitation;
 use crate::{CitedEntry, DecodedRobot, EventId, EvidenceError, EvidenceHeader, OmittedTargets};
@@ -26,11 +28,11 @@ pub(crate) enum Listing {
 /// The role of every loaded entry.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Listings {
-    tracks: Vec<Vec<Listing>>,
+    tracks: Vec<SpillVec<Listing>>,
     /// The tokens within the context depth whose target is not loaded, and whether an urgent entry holds each.
-    missing_targets: Vec<(Token, bool)>,
+    missing_targets: SpillVec<(Token, bool)>,
     /// The tokens within the context depth that loaded entries contradict.
-    contradicted_tokens: Vec<Token>,
+    contradicted_tokens: SpillVec<Token>,
     pub outlined: OutlinedTargets,
 }
 
@@ -86,7 +88,7 @@ fn sort_entries(entries: impl Iterator<Item = CitedEntry>) -> Vec<CitedEntry> {
 
 impl Listings {
     pub fn new(header: &EvidenceHeader, robots: &[DecodedRobot], table: &TrackTable) -> Self {
-        let mut builder = Builder { header, robots, table, listings: Self::default(), frontier: Vec::new() };
+        let mut builder = Builder { header, robots, table, listings: Self::default(), frontier: SpillVec::new() };
         builder.list_results();
         let mut citations = builder.list_result_citations();
         builder.list_retained();
@@ -135,11 +137,11 @@ struct Builder<'a> {
     table: &'a TrackTable,
     listings: Listings,
     /// The context entries that the last step added.
-    frontier: Vec<EventId>,
+    frontier: SpillVec<EventId>,
 }
 
 impl<'a> Builder<'a> {
-    fn get_entry(&self, id: EventId) -> Entry<'a> {
+    fn get_entry(&self, id: EventId) -> LoadedEntry<'a> {
         let (robot, branch) = self.table.get_branch(self.robots, id.track);
         robot.get_entry(branch.locations[id.index as usize])
     }
@@ -153,16 +155,11 @@ impl<'a> Builder<'a> {
                 let get_listing = |&is_matching: &bool| {
                     if is_matching && is_selected { Listing::Result } else { Listing::Omitted }
                 };
-                let mut track: Vec<Listing> = index.is_matching.iter().map(get_listing).collect();
-                let locate = |entry_index: u32| branch.locations[entry_index as usize];
-                let runs = index.with_subjects.chunk_by(|&left, &right| locate(left).segment == locate(right).segment);
-                for run in runs.filter(|_| !is_selected) {
-                    let headers = robot.segments[locate(run[0]).segment as usize].read_headers();
-                    for &entry_index in run {
-                        let subjects = headers.get_entry(locate(entry_index).row as usize).subjects;
-                        if subjects.iter().any(|subject| selected.contains(subject.as_str())) {
-                            track[entry_index as usize] = Listing::Result;
-                        }
+                let mut track: SpillVec<Listing> = index.is_matching.iter().map(get_listing).collect();
+                for &entry_index in index.with_subjects.iter().filter(|_| !is_selected) {
+                    let mut subjects = robot.get_entry(branch.locations[entry_index as usize]).subjects();
+                    if subjects.any(|subject| selected.contains(subject)) {
+                        track[entry_index as usize] = Listing::Result;
                     }
                 }
                 self.listings.tracks.push(track);
@@ -170,7 +167,7 @@ impl<'a> Builder<'a> {
         }
     }
 
-    fn list_result_citations(&self) -> Vec<&'a IndexedCitation> {
+    fn list_result_citations(&self) -> SpillVec<&'a IndexedCitation> {
         let tracks = self.robots.iter().flat_map(|robot| &robot.indexes).zip(&self.listings.tracks);
         let citations = tracks.flat_map(|(index, listings)| {
             index.citations.iter().filter(|citation| listings[citation.index as usize] == Listing::Result)
@@ -209,7 +206,7 @@ impl<'a> Builder<'a> {
 
     fn add_context(&mut self, id: EventId) {
         if self.listings.get(id) == Listing::Omitted
-            && (self.header.selection.include_system || !is_system_type(self.get_entry(id).event_type))
+            && (self.header.selection.include_system || !is_system_type(self.get_entry(id).event_type()))
         {
             self.listings.set(id, Listing::OuterContext);
             self.frontier.push(id);

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use cbb_causality::{FIRST_LOCATION_LEAD_NS, Interval, LocationReport, Presence, Region, Tracker, Window};
 use cbb_format::system::is_system_type;
-use cbb_format::{ChainId, Entry, Pose};
+use cbb_format::{ChainId, Pose};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::chain::Branch;
+use crate::entry_table::LoadedEntry;
 use crate::{DecodedRobot, Event, EvidenceHeader};
 
 /// The pose that is in force at the start of a window.
@@ -35,14 +36,14 @@ pub(crate) fn serialize_last_poses<S: Serializer>(poses: &[LastPose], serializer
 }
 
 /// Returns the vehicle whose location `entry` reports, unless that is the robot itself.
-fn get_vehicle<'a>(entry: &Entry<'a>) -> Option<&'a str> {
-    entry.subjects.first().filter(|_| entry.header.flags.observed).map(|name| name.as_str())
+fn get_vehicle<'a>(entry: LoadedEntry<'a>) -> Option<&'a str> {
+    entry.subjects().next().filter(|_| entry.header().flags.observed)
 }
 
 impl<'a> Event<'a> {
     /// Returns the vehicle of which a bridge observed the event. Without a subject, a robot observed its own software.
     pub fn get_vehicle(&self) -> Option<&'a str> {
-        get_vehicle(&self.get_entry())
+        get_vehicle(self.get_entry())
     }
 }
 
@@ -86,9 +87,9 @@ impl<'a> Locator<'a> {
                 times.take_while(|it| it.is_before(self.header.selection.window())).zip(&branch.locations)
             {
                 let entry = self.robot.get_entry(location);
-                if let Some(pose) = self.get_pose(&entry, time) {
-                    let found = (time, branch.chain, entry.header.sequence, pose);
-                    let known = latest.entry(get_vehicle(&entry)).or_insert(found);
+                if let Some(pose) = self.get_pose(entry, time) {
+                    let found = (time, branch.chain, entry.header().sequence, pose);
+                    let known = latest.entry(get_vehicle(entry)).or_insert(found);
                     *known = if known.0 <= time { found } else { *known };
                 }
             }
@@ -103,8 +104,8 @@ impl<'a> Locator<'a> {
         latest.into_iter().map(describe).collect()
     }
 
-    fn get_pose(&self, entry: &Entry<'_>, time: Interval) -> Option<Pose> {
-        entry.header.pose.filter(|_| self.placements.iter().any(|&placement| time.overlaps(placement)))
+    fn get_pose(&self, entry: LoadedEntry<'_>, time: Interval) -> Option<Pose> {
+        entry.header().pose.filter(|_| self.placements.iter().any(|&placement| time.overlaps(placement)))
     }
 
     /// Returns `branch` after the branches that lead to it, each with the number of its entries that do.
@@ -136,7 +137,7 @@ impl<'a> Locator<'a> {
             for index in 0..count {
                 let (entry, time) =
                     (self.robot.get_entry(branch.locations[index]), branch.timeline.times[index].interval);
-                if !(branch.entries[index].is_linked || (is_first_chain && entry.header.sequence == 0)) {
+                if !(branch.entries[index].is_linked || (is_first_chain && entry.header().sequence == 0)) {
                     vehicles.values_mut().chain([&mut own, &mut unreported]).for_each(|it| it.add_hole(time));
                     can_lack_vehicles |= !has_passed_window;
                     if self.header.is_area_added && has_passed_window {
@@ -144,16 +145,16 @@ impl<'a> Locator<'a> {
                     }
                 }
                 has_passed_window |= time.is_after(window);
-                let tracker = match get_vehicle(&entry) {
+                let tracker = match get_vehicle(entry) {
                     Some(name) => vehicles.entry(name).or_insert_with(|| unreported.clone()),
                     None => &mut own,
                 };
-                let point = self.get_pose(&entry, time).map(Pose::get_position_mm);
+                let point = self.get_pose(entry, time).map(Pose::get_position_mm);
                 tracker.add_report(LocationReport {
                     time,
-                    zone: entry.zone,
+                    zone: entry.zone(),
                     point,
-                    is_system: is_system_type(entry.event_type),
+                    is_system: is_system_type(entry.event_type()),
                 });
             }
         }

@@ -20,7 +20,7 @@ pub(crate) fn is_selected_by_entries(robot: &DecodedRobot, selection: &Selection
     let branches = || robot.branches.iter().filter(|branch| robot.can_be_current(branch, selection.window()));
     let was_in_zone = |branch: &Branch| {
         let locations = &branch.locations[find_presence_range(&branch.timeline.times, selection.window())];
-        locations.iter().any(|&location| lists_zone(selection, robot.get_entry(location).zone))
+        locations.iter().any(|&location| lists_zone(selection, robot.get_entry(location).zone()))
     };
     (selection.zones.is_empty() || branches().any(was_in_zone))
         && (selection.near.is_none() || branches().any(|branch| was_in_circle(robot, branch, selection)))
@@ -36,17 +36,17 @@ fn was_in_circle(robot: &DecodedRobot, branch: &Branch, selection: &Selection) -
     let range = find_presence_range(&branch.timeline.times, selection.window());
     let get_entry = |index: usize| robot.get_entry(branch.locations[index]);
     let is_inside = |bounds: BoundingBox| selection.near.is_some_and(|circle| circle.intersects(bounds));
-    let list_poses = || range.clone().filter_map(|index| get_entry(index).header.pose);
+    let list_poses = || range.clone().filter_map(|index| get_entry(index).header().pose);
     if range.is_empty() || list_poses().any(|pose| is_inside(pose.into())) {
         return !range.is_empty();
     }
     let first = get_entry(range.start);
     for index in (0..=range.start).rev() {
         let entry = get_entry(index);
-        if (entry.zone, entry.header.boot) != (first.zone, first.header.boot) {
+        if (entry.zone(), entry.header().boot) != (first.zone(), first.header().boot) {
             return false;
         }
-        if let Some(pose) = entry.header.pose {
+        if let Some(pose) = entry.header().pose {
             return is_inside(pose.into());
         }
         if !branch.entries[index].is_linked {
@@ -54,7 +54,7 @@ fn was_in_circle(robot: &DecodedRobot, branch: &Branch, selection: &Selection) -
         }
     }
     let seals = robot.segments.iter().flat_map(|loaded| &loaded.segment.seals).map(|seal| &seal.body);
-    let sequence = first.header.sequence;
+    let sequence = first.header().sequence;
     let zone_interval_seals = seals
         .filter(|seal| seal.chain == branch.chain && (seal.zone_since_sequence..=seal.sequence).contains(&sequence));
     list_poses().next().is_none()

@@ -11,6 +11,7 @@ use cbb_format::{
     ChainRange, DecodedSegment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, SummaryFlags,
 };
 use cbb_merkle::RangeLeaf;
+use cbb_spill::SpillVec;
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{OutlinedRun, list_boot_starts, outline_runs};
@@ -104,7 +105,7 @@ impl Outline {
         }
         let is_result = |entry_index: usize| is_selected && index.is_matching[entry_index];
         let unlisted = (0..trunk.entries.len())
-            .filter(|&it| !is_result(it) && !is_system_type(robot.get_entry(trunk.locations[it]).event_type));
+            .filter(|&it| !is_result(it) && !is_system_type(robot.get_entry(trunk.locations[it]).event_type()));
         let unlisted = Vec::from_iter(unlisted.map(|entry_index| trunk.entries[entry_index].sequence));
         let unlisted = unlisted.chunk_by(|previous, next| previous + 1 == *next);
         let citations = index.citations.iter().filter(|citation| is_result(citation.index as usize));
@@ -158,12 +159,6 @@ impl Outline {
     pub fn iter_page_ranges(&self) -> impl Iterator<Item = ChainRange> {
         self.pages.iter().map(|page| page.range)
     }
-
-    /// Returns about how much memory an export needs for this outline and for checking its citations.
-    pub fn estimate_memory(&self) -> usize {
-        let receipt_count: usize = self.pages.iter().map(|page| page.receipts.len()).sum();
-        160 * self.citations.len() + 32 * (receipt_count + self.unlisted.get_ranges().len())
-    }
 }
 
 /// Divides the segments of `robot` where no segment spans the division. Every replica and the archive
@@ -186,7 +181,7 @@ fn list_pages(robot: &DecodedRobot, leaves: &[RangeLeaf]) -> Vec<Page> {
                 page.receipts.extend(&loaded.receipts);
                 page.byte_count += segment_bytes;
             }
-            None => pages.push(Page { range, receipts: loaded.receipts.clone(), byte_count: segment_bytes }),
+            None => pages.push(Page { range, receipts: loaded.receipts.to_vec(), byte_count: segment_bytes }),
         }
     }
     pages.iter_mut().for_each(|page| page.receipts.sort_unstable());
@@ -231,7 +226,7 @@ impl DecodedRobot {
         boundaries.extend(leaves.iter().map(|leaf| leaf.last_sequence + 1));
         boundaries.sort();
         let (decoder, mut scratch) = (self.create_decoder(header), DecodedSegment::default());
-        let (mut segments, mut end) = (Vec::with_capacity(records.len()), 0);
+        let (mut segments, mut end) = (SpillVec::with_capacity(records.len()), 0);
         for (index, record) in records.iter().enumerate() {
             let SequenceRange { first, last } = record.get_summary().range.sequences;
             let is_overlapped = first < end

@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
-use cbb_format::{DecodedSegment, Entry, FormatError, Payload};
+use bytes::Bytes;
+use cbb_format::FormatError;
 
 use crate::{Answer, Event, EvidenceError};
 
@@ -11,7 +12,7 @@ use crate::{Answer, Event, EvidenceError};
 struct SharedSegment {
     segment_index: u32,
     first_sequence: u64,
-    decoded: OnceLock<Result<DecodedSegment, FormatError>>,
+    payloads: OnceLock<Result<Bytes, FormatError>>,
 }
 
 /// The decompressed segments of one track.
@@ -30,7 +31,7 @@ impl TrackPayloads {
         if let Some(segment) = self.open.iter().filter_map(Weak::upgrade).find(|it| it.segment_index == segment_index) {
             return segment;
         }
-        let segment = Arc::new(SharedSegment { segment_index, first_sequence, decoded: OnceLock::new() });
+        let segment = Arc::new(SharedSegment { segment_index, first_sequence, payloads: OnceLock::new() });
         self.open.push(Arc::downgrade(&segment));
         if self.latest.as_ref().is_none_or(|latest| latest.first_sequence < first_sequence) {
             self.latest = Some(segment.clone());
@@ -56,23 +57,11 @@ impl<'a> PayloadReader<'a> {
     /// Returns the payload of `event`, or `None` if it is redacted. `event` must be of the same answer.
     #[inline]
     pub fn read(&mut self, event: &Event<'a>) -> Result<Option<&[u8]>, EvidenceError> {
-        Ok(self.read_entry(event)?.payload.get_bytes())
-    }
-
-    /// Returns all fields of `event`, with its payload and all its subjects.
-    #[inline]
-    pub fn read_entry(&mut self, event: &Event<'a>) -> Result<Entry<'_>, EvidenceError> {
-        let mut entry = self.decode_entry(event)?;
-        if event.is_withheld() {
-            entry.payload = Payload::Redacted { digest: entry.payload.compute_digest(event.sequence()) };
-        }
-        Ok(entry)
-    }
-
-    #[inline]
-    fn decode_entry(&mut self, event: &Event<'a>) -> Result<Entry<'_>, EvidenceError> {
-        if event.segment.has_payloads {
-            return Ok(event.get_entry());
+        let Some(range) = event.get_entry().get_payload_range().filter(|_| !event.is_withheld()) else {
+            return Ok(None);
+        };
+        if let Some(payloads) = &event.segment.payloads {
+            return Ok(Some(&payloads[range]));
         }
         let track = event.id().track as usize;
         let current = &mut self.current[track];
@@ -80,22 +69,13 @@ impl<'a> PayloadReader<'a> {
         let segment =
             current.get_or_insert_with(|| self.shared[track].lock().expect("no holder panics").open_segment(event));
         // These immutable bytes were hashed when the answer was evaluated.
-        let decode = || {
-            let mut decoded = DecodedSegment::default();
-            decoded.decode_unverified(&event.segment.segment).map(|()| decoded)
+        let decompress = || {
+            let mut payloads = Vec::new();
+            event.segment.segment.decompress_payloads(&mut payloads).map(|()| cbb_spill::retain_bytes(payloads.into()))
         };
-        match segment.decoded.get_or_init(decode) {
-            Ok(decoded) => Ok(decoded.get_entry(event.row)),
+        match segment.payloads.get_or_init(decompress) {
+            Ok(payloads) => Ok(Some(&payloads[range])),
             Err(cause) => Err(EvidenceError::InvalidSegment { robot: event.robot().to_owned(), cause: cause.clone() }),
         }
-    }
-}
-
-impl Answer {
-    /// Returns about how much memory the payload readers of this answer share.
-    pub fn estimate_payload_cache_bytes(&self) -> usize {
-        let get_largest_length =
-            |robot: &crate::DecodedRobot| robot.segments.iter().map(|loaded| loaded.estimate_decoded_bytes()).max();
-        self.robots.iter().filter_map(get_largest_length).sum()
     }
 }

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use cbb_causality::{AnomalyCause, EntryKind, IndexedAbsence, Window};
-use cbb_format::{ChainId, Entry, Seal, StreamClass, Token};
+use cbb_format::{ChainId, Seal, StreamClass, Token};
+use cbb_spill::SpillVec;
 
 use crate::chain::{Branch, Location, MAX_BRANCHES, Position, find_entry, link_segments};
 use crate::coverage::{Coverage, assess_coverage};
+use crate::entry_table::LoadedEntry;
 use crate::segment::{LoadedSegment, SegmentDecoder};
 use crate::timeline::estimate_branch_times;
 use crate::{
@@ -24,7 +26,7 @@ pub struct DecodedRobot {
     pub(crate) indexed_absence: Option<IndexedAbsence>,
     pub(crate) is_available: bool,
     pub(crate) findings: Vec<FindingRecord>,
-    pub(crate) segments: Vec<LoadedSegment>,
+    pub(crate) segments: SpillVec<LoadedSegment>,
     pub(crate) branches: Vec<Branch>,
     /// One element per branch.
     pub(crate) indexes: Vec<BranchIndex>,
@@ -42,13 +44,13 @@ pub struct DecodedRobot {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct BranchIndex {
     /// For each entry: whether it is in the window and of a selected type.
-    pub is_matching: Vec<bool>,
+    pub is_matching: SpillVec<bool>,
     /// All citations, in the order of their entries.
-    pub citations: Vec<IndexedCitation>,
+    pub citations: SpillVec<IndexedCitation>,
     /// Matching entries that have subjects.
-    pub with_subjects: Vec<u32>,
+    pub with_subjects: SpillVec<u32>,
     /// Retained entries that are not certainly after the window.
-    pub retained: Vec<u32>,
+    pub retained: SpillVec<u32>,
 }
 
 /// A copy of a citation. The steps across robots run on one thread, and reading the citations from
@@ -82,14 +84,14 @@ pub fn decode_robot(
 
 /// Authenticated segments of one robot that are not linked yet.
 #[derive(Debug)]
-pub struct SegmentBatch(Vec<LoadedSegment>);
+pub struct SegmentBatch(SpillVec<LoadedSegment>);
 
 impl SegmentBatch {
     /// Decodes some `segments` of the robot that `record` describes, on the calling thread.
     pub fn decode(
         header: &EvidenceHeader,
         record: &RobotRecord,
-        segments: Vec<EvidenceSegment>,
+        segments: impl IntoIterator<Item = EvidenceSegment>,
         options: DecodeOptions,
     ) -> Result<Self, EvidenceError> {
         SegmentDecoder { header, record, options }.decode_all(segments, &Serial).map(Self)
@@ -314,31 +316,32 @@ impl DecodedRobot {
     }
 
     fn index_branch(&self, branch: &Branch, header: &EvidenceHeader, windows: &[Window]) -> BranchIndex {
-        let mut index = BranchIndex { is_matching: Vec::with_capacity(branch.entries.len()), ..BranchIndex::default() };
+        let mut index =
+            BranchIndex { is_matching: SpillVec::with_capacity(branch.entries.len()), ..BranchIndex::default() };
         for (entry_index, (location, time)) in (0..).zip(branch.locations.iter().zip(&branch.timeline.times)) {
             let entry = self.get_entry(*location);
             let is_matching = windows.iter().any(|&window| time.interval.overlaps(window))
-                && header.selection.accepts_type(entry.event_type);
+                && header.selection.accepts_type(entry.event_type());
             index.is_matching.push(is_matching);
-            index.citations.extend(entry.citations.iter().map(|citation| IndexedCitation {
-                token: citation.token,
+            index.citations.extend(entry.citations().iter().map(|&token| IndexedCitation {
+                token,
                 index: entry_index,
-                is_urgent: entry.header.flags.urgent,
-                is_unmerged: citation.token.hlc >= entry.header.hlc,
+                is_urgent: entry.header().flags.urgent,
+                is_unmerged: token.hlc >= entry.header().hlc,
             }));
-            if is_matching && !entry.subjects.is_empty() {
+            if is_matching && entry.subjects().len() > 0 {
                 index.with_subjects.push(entry_index);
             }
-            if entry.header.flags.retained && !time.interval.is_after(header.selection.window()) {
+            if entry.header().flags.retained && !time.interval.is_after(header.selection.window()) {
                 index.retained.push(entry_index);
             }
         }
         index
     }
 
-    /// Returns an entry. Its payload is empty unless payloads are kept.
+    /// Returns an entry.
     #[inline]
-    pub(crate) fn get_entry(&self, location: Location) -> Entry<'_> {
+    pub(crate) fn get_entry(&self, location: Location) -> LoadedEntry<'_> {
         self.segments[location.segment as usize].decoded.get_entry(location.row as usize)
     }
 
@@ -361,7 +364,7 @@ impl DecodedRobot {
         let is_in_force = |&index: &u32| {
             let entry = self.get_entry(branch.locations[index as usize]);
             !branch.timeline.times[index as usize].interval.is_before(header.selection.window())
-                || replaced.insert((entry.event_type, cbb_format::OriginalTimes::split_source(entry.source).0))
+                || replaced.insert((entry.event_type(), cbb_format::OriginalTimes::split_source(entry.source()).0))
         };
         let retained = self.indexes[branch_index].retained.iter().rev().filter(|_| self.is_selected());
         retained.copied().filter(is_in_force).collect()

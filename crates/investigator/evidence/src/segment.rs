@@ -1,15 +1,18 @@
 //! Decodes and authenticates the segments of one robot.
 
-use std::borrow::Cow;
 use std::cell::RefCell;
 
+use bytes::Bytes;
 use cbb_crypto::{SignedMessage, verify_batch};
 use cbb_format::system::{self, SystemEvent};
 use cbb_format::{
     AnchorSummary, DecodedSegment, Hash, KeyId, NameHash, PublicKey, Seal, Segment, StoredRecord, StreamClass,
     SummaryFlags, decode_batch,
 };
+use cbb_spill::SpillVec;
+use smallvec::SmallVec;
 
+use crate::entry_table::SegmentEntries;
 use crate::{DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, Interval, Receipt, RobotRecord};
 
 /// A task decodes this many uncompressed bytes at once, so that its buffers stay in the L2 cache.
@@ -17,17 +20,19 @@ const BATCH_BYTES: usize = 512 << 10;
 /// Larger scratch buffers are released after use.
 const MAX_SCRATCH_BYTES: usize = 2 * BATCH_BYTES;
 
+type ParsedSegment = (Segment, EvidenceSegment);
+
 /// A segment whose hashes have been recomputed, unless it is from [`SegmentDecoder::decode_headers`].
 #[derive(Clone, Debug)]
 pub(crate) struct LoadedSegment {
     pub segment: Segment,
-    pub decoded: DecodedSegment,
-    /// Whether `decoded` has the payloads.
-    pub has_payloads: bool,
+    pub decoded: SegmentEntries,
+    /// The decompressed payload section, if it is kept.
+    pub payloads: Option<Bytes>,
     pub class: StreamClass,
     pub is_saved: bool,
     /// In ascending order of sequence.
-    pub receipts: Vec<Receipt>,
+    pub receipts: SmallVec<[Receipt; 1]>,
     /// The anchor entries whose beacon a node of the fleet signed.
     pub anchors: Vec<AnchorSummary>,
     /// Set for an excerpt.
@@ -35,9 +40,17 @@ pub(crate) struct LoadedSegment {
 }
 
 impl LoadedSegment {
+    fn new((segment, input): ParsedSegment, decoded: SegmentEntries) -> Self {
+        let EvidenceSegment { received_at, earlier_receipts, class, is_saved, attested_time, .. } = input;
+        let last_receipt = Receipt { sequence: segment.sequences.last, received_at };
+        let mut receipts = SmallVec::from_iter(earlier_receipts.into_iter().chain([last_receipt]));
+        receipts.sort_unstable();
+        Self { segment, decoded, payloads: None, class, is_saved, receipts, anchors: Vec::new(), attested_time }
+    }
+
     /// Returns the input that this segment was decoded from.
     pub fn to_evidence(&self) -> EvidenceSegment {
-        let mut earlier_receipts = self.receipts.clone();
+        let mut earlier_receipts = self.receipts.to_vec();
         let received_at = earlier_receipts.pop().map_or(i64::MAX, |receipt| receipt.received_at);
         let Self { class, is_saved, attested_time, .. } = *self;
         EvidenceSegment {
@@ -48,22 +61,6 @@ impl LoadedSegment {
             is_saved,
             attested_time,
         }
-    }
-
-    /// Returns about how much memory the segment takes with its payloads and subjects.
-    #[inline]
-    pub fn estimate_decoded_bytes(&self) -> usize {
-        self.segment.get_uncompressed_length() + self.decoded.estimate_subject_bytes()
-    }
-
-    /// Returns the headers with all their subjects.
-    pub fn read_headers(&self) -> Cow<'_, DecodedSegment> {
-        if !self.decoded.lacks_subjects() {
-            return Cow::Borrowed(&self.decoded);
-        }
-        let mut decoded = DecodedSegment::default();
-        decoded.decode_headers(&self.segment).expect("these bytes were decoded before");
-        Cow::Owned(decoded)
     }
 
     /// Returns the hash of the entry before the one at `row`.
@@ -100,23 +97,22 @@ pub(crate) struct SegmentDecoder<'a> {
 impl SegmentDecoder<'_> {
     pub fn decode_all(
         &self,
-        inputs: Vec<EvidenceSegment>,
+        inputs: impl IntoIterator<Item = EvidenceSegment>,
         executor: &impl Executor,
-    ) -> Result<Vec<LoadedSegment>, EvidenceError> {
-        let mut batches: Vec<Vec<LoadedSegment>> = Vec::new();
-        let (segment_count, mut batch_bytes) = (inputs.len(), BATCH_BYTES);
+    ) -> Result<SpillVec<LoadedSegment>, EvidenceError> {
+        let (mut batches, mut batch_bytes) = (Vec::<SpillVec<ParsedSegment>>::new(), BATCH_BYTES);
         for input in inputs {
-            let loaded = self.parse_envelope(input)?;
+            let parsed = self.parse_envelope(input)?;
             if batch_bytes >= BATCH_BYTES {
-                batches.push(Vec::new());
+                batches.push(SpillVec::new());
                 batch_bytes = 0;
             }
-            batch_bytes += loaded.segment.get_uncompressed_length();
-            batches.last_mut().expect("a batch was pushed").push(loaded);
+            batch_bytes += parsed.0.get_uncompressed_length();
+            batches.last_mut().expect("a batch was pushed").push(parsed);
         }
-        let batches = executor.try_map(batches, |mut batch| self.decode_batch(&mut batch).map(|()| batch))?;
-        let mut segments = Vec::with_capacity(segment_count);
-        batches.into_iter().for_each(|batch| segments.extend(batch));
+        let batches = executor.try_map(batches, |batch| self.decode_batch(batch))?;
+        let mut segments = SpillVec::with_capacity(batches.iter().map(|batch| batch.len()).sum());
+        segments.extend(batches.into_iter().flatten());
         Ok(segments)
     }
 
@@ -127,80 +123,68 @@ impl SegmentDecoder<'_> {
         record: &StoredRecord,
         scratch: &mut DecodedSegment,
     ) -> Result<Option<LoadedSegment>, EvidenceError> {
-        let (summary, loaded) =
+        let (summary, parsed) =
             (record.get_summary(), self.parse_envelope(EvidenceSegment::from_record(record, true))?);
         let has_flag = |flag| summary.flags.intersects(flag);
         if has_flag(SummaryFlags::SHUTDOWN)
             || has_flag(SummaryFlags::OVERFLOW)
             || cbb_format::loss::is_declared(summary)
             || summary.types.contains(&NameHash::new(system::CLOCK))
-            || loaded.segment.get_final_seal().is_none()
+            || parsed.0.get_final_seal().is_none()
         {
             return Ok(None);
         }
-        self.verify_seals(loaded.segment.seals.iter())?;
-        (scratch.decode_sealed_headers(&loaded.segment))
+        self.verify_seals(parsed.0.seals.iter())?;
+        (scratch.decode_sealed_headers(&parsed.0))
             .map_err(|cause| EvidenceError::InvalidSegment { robot: self.record.name.clone(), cause })?;
         // A summary lacks an anchor whose node key was unknown at ingest.
         let count_anchors = || scratch.iter_entries().filter(|entry| entry.event_type == system::ANCHOR).count();
         if summary.types.contains(&NameHash::new(system::ANCHOR)) && count_anchors() != summary.anchors.len() {
             return Ok(None);
         }
-        Ok(Some(LoadedSegment {
-            decoded: scratch.clone_without_payloads(),
-            anchors: summary.anchors.clone(),
-            ..loaded
-        }))
+        let decoded = SegmentEntries::copy_all(std::slice::from_ref(scratch)).next();
+        Ok(decoded.map(|it| LoadedSegment { anchors: summary.anchors.clone(), ..LoadedSegment::new(parsed, it) }))
     }
 
-    fn parse_envelope(&self, input: EvidenceSegment) -> Result<LoadedSegment, EvidenceError> {
+    fn parse_envelope(&self, input: EvidenceSegment) -> Result<ParsedSegment, EvidenceError> {
         let robot = || self.record.name.clone();
-        let segment =
-            Segment::parse(input.bytes).map_err(|cause| EvidenceError::InvalidSegment { robot: robot(), cause })?;
-        let mut receipts = input.earlier_receipts;
-        receipts.push(Receipt { sequence: segment.sequences.last, received_at: input.received_at });
-        receipts.sort_unstable();
-        if let Some(receipt) = receipts.iter().find(|receipt| !segment.sequences.contains(receipt.sequence)) {
+        let segment = Segment::parse(input.bytes.clone())
+            .map_err(|cause| EvidenceError::InvalidSegment { robot: robot(), cause })?;
+        if let Some(receipt) = input.earlier_receipts.iter().find(|it| !segment.sequences.contains(it.sequence)) {
             return Err(EvidenceError::InvalidReceipt { robot: robot(), sequence: receipt.sequence });
         }
         if !self.record.chains.iter().any(|chain| chain.id == segment.chain) {
             return Err(EvidenceError::UnregisteredChain { robot: robot(), chain: segment.chain });
         }
-        Ok(LoadedSegment {
-            segment,
-            decoded: DecodedSegment::default(),
-            has_payloads: self.options.keep_payloads,
-            class: input.class,
-            is_saved: input.is_saved,
-            receipts,
-            anchors: Vec::new(),
-            attested_time: input.attested_time,
-        })
+        Ok((segment, input))
     }
 
-    fn decode_batch(&self, batch: &mut [LoadedSegment]) -> Result<(), EvidenceError> {
+    fn decode_batch(&self, batch: SpillVec<ParsedSegment>) -> Result<SpillVec<LoadedSegment>, EvidenceError> {
         thread_local!(static SCRATCH: RefCell<Vec<DecodedSegment>> = const { RefCell::new(Vec::new()) });
-        SCRATCH.with_borrow_mut(|scratch| {
-            if scratch.len() < batch.len() {
-                scratch.resize_with(batch.len(), DecodedSegment::default);
+        cbb_spill::check_space()?;
+        let mut batch = SCRATCH.with_borrow_mut(|scratch| {
+            scratch.resize_with(scratch.len().max(batch.len()), DecodedSegment::default);
+            let scratch = &mut scratch[..batch.len()];
+            let results = decode_batch(&Vec::from_iter(batch.iter().map(|(segment, _)| segment)), scratch);
+            if let Some(cause) = results.into_iter().find_map(Result::err) {
+                return Err(EvidenceError::InvalidSegment { robot: self.record.name.clone(), cause });
             }
-            let segments: Vec<&Segment> = batch.iter().map(|loaded| &loaded.segment).collect();
-            let results = decode_batch(&segments, scratch);
-            for (index, ((loaded, decoded), result)) in batch.iter_mut().zip(scratch).zip(results).enumerate() {
-                result.map_err(|cause| EvidenceError::InvalidSegment { robot: self.record.name.clone(), cause })?;
-                if self.options.keep_payloads {
-                    loaded.decoded = std::mem::take(decoded);
-                    continue;
-                }
-                loaded.decoded = decoded.clone_without_payloads();
-                if loaded.estimate_decoded_bytes() > MAX_SCRATCH_BYTES / (index + 1) {
+            let mut payloads = self.options.keep_payloads.then(|| concatenate_payloads(scratch));
+            let inputs = batch.into_iter().zip(SegmentEntries::copy_all(scratch)).zip(&*scratch);
+            let batch = SpillVec::from_iter(inputs.map(|((parsed, entries), decoded)| LoadedSegment {
+                payloads: payloads.as_mut().map(|rest| rest.split_to(decoded.get_payloads().len())),
+                ..LoadedSegment::new(parsed, entries)
+            }));
+            for (index, (loaded, decoded)) in batch.iter().zip(scratch).enumerate() {
+                let byte_count = loaded.segment.get_uncompressed_length() + size_of_val(decoded.get_subjects());
+                if byte_count > MAX_SCRATCH_BYTES / (index + 1) {
                     *decoded = DecodedSegment::default();
                 }
             }
-            Ok::<_, EvidenceError>(())
+            Ok(batch)
         })?;
         self.verify_seals(batch.iter().flat_map(|loaded| &loaded.segment.seals))?;
-        self.read_system_entries(batch)
+        self.read_system_entries(&mut batch).map(|()| batch)
     }
 
     /// Checks that the robot's keys signed `seals`, unless the options skip that.
@@ -278,6 +262,12 @@ impl SegmentDecoder<'_> {
         }
         Ok(())
     }
+}
+
+fn concatenate_payloads(segments: &[DecodedSegment]) -> Bytes {
+    let mut payloads = SpillVec::with_capacity(segments.iter().map(|decoded| decoded.get_payloads().len()).sum());
+    segments.iter().for_each(|decoded| payloads.extend_from_slice(decoded.get_payloads()));
+    payloads.into()
 }
 
 fn find_key(keys: &[PublicKey], key_id: KeyId) -> Option<PublicKey> {

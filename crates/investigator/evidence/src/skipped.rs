@@ -2,6 +2,7 @@
 
 use cbb_causality::{Anchor, Interval, to_signed_time};
 use cbb_format::{AnchorSummary, SequenceSet, Summary};
+use cbb_spill::SpillVec;
 use serde::{Deserialize, Serialize};
 
 use crate::Receipt;
@@ -29,7 +30,7 @@ impl SkippedEntries {
     }
 
     /// Adds each bound to the entries of `trunk` on both sides of it, from which it is carried onwards.
-    pub(crate) fn add_anchors(&self, trunk: &Branch, anchors: &mut Vec<Anchor>) {
+    pub(crate) fn add_anchors(&self, trunk: &Branch, anchors: &mut SpillVec<Anchor>) {
         let find_neighbours = |sequence: u64| {
             let index = trunk.entries.partition_point(|entry| entry.sequence < sequence);
             let next = trunk.entries.get(index).filter(|next| next.is_linked && next.sequence > sequence)?;

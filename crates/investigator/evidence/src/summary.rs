@@ -129,60 +129,6 @@ impl AnswerSummary {
         summary.not_in_site = unaccounted.into_iter().cloned().collect();
         summary
     }
-
-    /// Returns the summary of two answers about one site whose windows touch or overlap, and whose
-    /// counted events are distinct.
-    pub fn merge(mut self, other: Self) -> Self {
-        let is_inside = |robot: &String, summary: &Self| {
-            summary.selected.binary_search(robot).is_ok() && summary.unlocated.binary_search(robot).is_err()
-        };
-        let unlocated = self.unlocated.iter().chain(&other.unlocated);
-        let unlocated =
-            BTreeSet::from_iter(unlocated.filter(|it| !is_inside(it, &self) && !is_inside(it, &other)).cloned());
-        self.unlocated = unlocated.into_iter().collect();
-        if other.from <= self.from {
-            self.last_poses = other.last_poses;
-        }
-        (self.from, self.to) = (self.from.min(other.from), self.to.max(other.to));
-        self.incomplete.extend(other.incomplete);
-        self.incomplete.sort_by_cached_key(|span| (span.robot.clone(), span.reason, span.from));
-        self.incomplete.dedup_by(|later, earlier| {
-            let is_continued =
-                (&later.robot, later.reason) == (&earlier.robot, earlier.reason) && later.from <= earlier.to;
-            earlier.to = earlier.to.max(if is_continued { later.to } else { i64::MIN });
-            is_continued
-        });
-        for (robot, basis) in other.coverage_basis {
-            self.coverage_basis.entry(robot).and_modify(|own| *own = basis.max(*own)).or_insert(basis);
-        }
-        for span in &self.incomplete {
-            self.coverage_basis.remove(&span.robot);
-        }
-        self.covered = self.coverage_basis.keys().cloned().collect();
-        self.selected.extend(other.selected);
-        self.selected.sort();
-        self.selected.dedup();
-        self.elsewhere =
-            self.covered.iter().filter(|robot| self.selected.binary_search(robot).is_err()).cloned().collect();
-        self.not_in_site.extend(other.not_in_site);
-        self.not_in_site.sort();
-        self.not_in_site.dedup();
-        self.not_in_site.retain(|robot| {
-            !self.coverage_basis.contains_key(robot) && self.incomplete.iter().all(|span| span.robot != *robot)
-        });
-        self.unknown_types.retain(|name| other.unknown_types.contains(name));
-        self.findings.extend(other.findings);
-        let mut keys = BTreeSet::new();
-        self.findings.retain(|finding| keys.insert((finding.id, finding.kind, finding.robot.clone(), finding.chain)));
-        self.event_count += other.event_count;
-        self.context_count += other.context_count;
-        self.omitted_context_count += other.omitted_context_count;
-        self.registry_version = self.registry_version.min(other.registry_version);
-        self.is_registry_confirmed &= other.is_registry_confirmed;
-        self.is_fork_absence_confirmed &= other.is_fork_absence_confirmed;
-        self.is_order_confirmed &= other.is_order_confirmed;
-        self
-    }
 }
 
 /// Returns the forks and clock anomalies in the loaded entries that no durable finding reports.

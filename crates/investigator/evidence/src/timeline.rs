@@ -3,6 +3,7 @@
 use cbb_causality::{Anchor, ClockPolicy, Timeline, estimate_times};
 use cbb_format::system::SystemEvent;
 use cbb_format::{ChainId, StreamClass};
+use cbb_spill::SpillVec;
 
 use crate::SkippedEntries;
 use crate::chain::{Branch, Position, find_entry};
@@ -30,8 +31,8 @@ fn collect_anchors(
     branches: &[Branch],
     segments: &[LoadedSegment],
     skipped: &[(ChainId, SkippedEntries)],
-) -> Vec<Vec<Anchor>> {
-    let mut anchors = vec![Vec::new(); branches.len()];
+) -> Vec<SpillVec<Anchor>> {
+    let mut anchors = vec![SpillVec::new(); branches.len()];
     let without_final_seal = Vec::from_iter(segments.iter().filter(|loaded| loaded.segment.get_final_seal().is_none()));
     for loaded in segments {
         let locate = |sequence: u64| {
@@ -84,14 +85,14 @@ fn collect_anchors(
 /// Estimates a branch together with the entries that precede it in other branches.
 fn estimate_with_ancestors(
     branches: &[Branch],
-    anchors: &[Vec<Anchor>],
+    anchors: &[SpillVec<Anchor>],
     branch_index: usize,
     policy: &ClockPolicy,
 ) -> Timeline {
     let own_count = branches[branch_index].entries.len();
     let last = Position { branch: branch_index, index: own_count - 1 };
     let ends: Vec<Position> = std::iter::successors(Some(last), |end| branches[end.branch].parent).collect();
-    let (mut path_entries, mut path_anchors) = (Vec::new(), Vec::new());
+    let (mut path_entries, mut path_anchors) = (SpillVec::new(), SpillVec::new());
     for end in ends.into_iter().rev() {
         let offset = path_entries.len();
         path_entries.extend_from_slice(&branches[end.branch].entries[..=end.index]);

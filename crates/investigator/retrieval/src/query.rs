@@ -8,6 +8,7 @@ use cbb_api::parts::{FRAMES_MEDIA_TYPE, Frame, QUERY_PLAN_PATH, QueryPlanRequest
 use cbb_api::query::{QueryFormat, SelectionRequest};
 use cbb_api::{ApiError, Client, Request, Response};
 use cbb_evidence::{Answer, DecodeOptions, SectionEvaluator, Threads};
+use cbb_spill::retain_bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use zstd::stream::raw::{Decoder, InBuffer, Operation, OutBuffer};
@@ -21,7 +22,7 @@ pub enum QueryReply {
     /// The client has evaluated the evidence.
     Evaluated(Box<Answer>),
     /// The response of `POST /v1/query` with `summary_line`. A node renders a result that is
-    /// much smaller than its evidence, or too large for one evaluation.
+    /// much smaller than its evidence.
     Rendered(Box<Response>),
 }
 
@@ -112,7 +113,8 @@ async fn evaluate_plan(client: &Client, plan: Response, verify_seals: bool) -> R
             return std::future::ready(Ok(None));
         };
         let evaluator = evaluator.clone();
-        let decode = move || evaluator.decode_section(&attachment).map(|section| (receipt.index, section));
+        let decode =
+            move || evaluator.decode_section(&retain_bytes(attachment)).map(|section| (receipt.index, section));
         std::future::ready(Ok(Some(run_blocking(endpoint, decode))))
     });
     let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);

@@ -47,20 +47,13 @@ async fn plan_query(
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let queries = &principal.open_queries(&state);
-    let run = async { Ok(queries.run_client_query(selection.clone(), request.format.is_some()).await) };
-    let ((), result) = tokio::try_join!(audit, run)?;
-    let format = match (&result, request.format) {
-        (Ok((_, None)) | Err(_), Some(format)) => format,
-        _ => {
-            let (result, sources) = result?;
-            let headers = describe_result(&result);
-            let frames = queries.start_query_plan(result, &principal.name, sources.unwrap_or_default());
-            return Ok(respond_with_frames(headers, frames));
-        }
-    };
-    let request = QueryRequest { selection: request.selection, format, summary_line: true };
-    let response = render_result(queries, selection, result.map(|(result, _)| result), request).await?;
-    Ok(compress_text(state.node.platform.clone(), &headers, format, response))
+    let run = async { Ok(queries.run_client_query(selection, request.format.is_some()).await?) };
+    let ((), (result, sources)) = tokio::try_join!(audit, run)?;
+    if let (None, Some(format)) = (&sources, request.format) {
+        return Ok(compress_text(state.node.platform.clone(), &headers, format, render_result(result, format, true)));
+    }
+    let headers = describe_result(&result);
+    Ok(respond_with_frames(headers, queries.start_query_plan(result, &principal.name, sources.unwrap_or_default())))
 }
 
 /// Streams the sections that a plan's ticket lists, to the user of that plan.

@@ -12,20 +12,20 @@ use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::degradation::Degradation;
 use cbb_api::query::{
-    ATTESTED_CAUSES_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts,
+    ATTESTED_CAUSES_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryFormat, QueryRequest, QueryResponse, ResultCounts,
     SelectionRequest, UNKNOWN_TYPE_HEADER,
 };
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, AnswerSummary, Circle, ExportInfo, Redaction, Selection};
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::system::is_system_type;
-use cbb_query::{BundleSources, QueryError, QueryResult, ScopedEngine};
+use cbb_query::{BundleSources, QueryError, QueryResult};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::compression::compress_text;
 use crate::lookup::find_site;
-use crate::query_encoding::{describe_encoding, encode_answer, encode_slices};
+use crate::query_encoding::{describe_encoding, encode_answer};
 use crate::{AppState, HttpError, Json, Principal};
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
@@ -38,7 +38,7 @@ impl From<QueryError> for HttpError {
             QueryError::InvalidInput(_) => ErrorCode::InvalidInput,
             QueryError::NotFound(_) => ErrorCode::NotFound,
             QueryError::OutsideScope | QueryError::InvalidTicket(_) => ErrorCode::Forbidden,
-            QueryError::TooLarge { .. } | QueryError::Unsliceable(_) => ErrorCode::TooLarge,
+            QueryError::TooLarge(_) => ErrorCode::TooLarge,
             QueryError::Unavailable(_) | QueryError::Interrupted(_) => ErrorCode::Unavailable,
             QueryError::Overloaded(_) => return Self::overloaded(error),
             QueryError::Evidence(_) => ErrorCode::Internal,
@@ -128,33 +128,18 @@ async fn run_query(
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
-    let queries = &principal.open_queries(&state);
-    let ((), result) = tokio::try_join!(audit, async { Ok(queries.list_events(selection.clone()).await) })?;
-    let format = request.format;
-    let response = render_result(queries, selection, result, request).await?;
-    Ok(compress_text(state.node.platform.clone(), &headers, format, response))
+    let queries = principal.open_queries(&state);
+    let ((), result) = tokio::try_join!(audit, async { Ok(queries.list_events(selection).await?) })?;
+    let response = render_result(result, request.format, request.summary_line);
+    Ok(compress_text(state.node.platform.clone(), &headers, request.format, response))
 }
 
-/// Encodes the `result` of `selection` as `request` asks.
-pub(crate) async fn render_result(
-    queries: &ScopedEngine,
-    selection: Selection,
-    result: Result<QueryResult, QueryError>,
-    request: QueryRequest,
-) -> Result<Response, HttpError> {
-    let QueryRequest { format, summary_line, .. } = request;
-    if matches!(result, Err(QueryError::TooLarge { .. })) && !selection.include_all_context {
-        let result = queries.run_sliced_query(selection).await?;
-        let headers =
-            (describe_encoding(result.get_summary(), format, summary_line), describe_summary(result.get_summary()));
-        let body = encode_slices(result, format, summary_line);
-        return Ok((headers, Body::from_stream(body)).into_response());
-    }
-    let result = result?;
+/// Encodes `result` as the response to a request with `format` and `summary_line`.
+pub(crate) fn render_result(result: QueryResult, format: QueryFormat, summary_line: bool) -> Response {
     let headers = describe_result(&result);
     let encoding = describe_encoding(result.get_answer().get_summary(), format, summary_line);
     let body = result.into_body(|platform, answer| encode_answer(platform, answer, format, summary_line));
-    Ok((encoding, headers, Body::from_stream(body)).into_response())
+    (encoding, headers, Body::from_stream(body)).into_response()
 }
 
 /// Streams the evidence bundle of a selection.

@@ -8,7 +8,7 @@ use cbb_api::query::QueryFormat;
 use cbb_convert::{CsvEncoder, McapEncoder, ParquetEncoder, PerfettoEncoder};
 use cbb_evidence::{Answer, AnswerSummary};
 use cbb_platform::Platform;
-use cbb_query::{Body, JsonLayout, SlicedResult, encode_file, encode_json};
+use cbb_query::{Body, JsonLayout, encode_file, encode_json};
 use futures::{StreamExt, stream};
 
 /// Encodes `answer` as the response to a request with `format` and `summary_line`.
@@ -25,19 +25,6 @@ where
         QueryFormat::Perfetto => encode_file::<PerfettoEncoder, A>,
     };
     encode_summary_line((*answer).as_ref().get_summary(), summary_line).chain(encode(platform, answer)).boxed()
-}
-
-/// Like [`encode_answer`], for a result that does not fit in memory.
-pub(crate) fn encode_slices(result: SlicedResult, format: QueryFormat, summary_line: bool) -> Body {
-    let encode = match format {
-        QueryFormat::Json => return result.into_json(JsonLayout::Document),
-        QueryFormat::Jsonl => return result.into_json(JsonLayout::Lines),
-        QueryFormat::Csv => SlicedResult::into_file::<CsvEncoder>,
-        QueryFormat::Parquet => SlicedResult::into_file::<ParquetEncoder>,
-        QueryFormat::Mcap => SlicedResult::into_file::<McapEncoder>,
-        QueryFormat::Perfetto => SlicedResult::into_file::<PerfettoEncoder>,
-    };
-    encode_summary_line(result.get_summary(), summary_line).chain(encode(result)).boxed()
 }
 
 fn encode_summary_line(summary: &AnswerSummary, is_requested: bool) -> Body {

@@ -1,5 +1,7 @@
 //! Verifies a selection's bundle on the node, and builds its report.
 
+use std::io::Write;
+
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -13,6 +15,7 @@ use cbb_evidence::{
 use cbb_platform::WorkClass;
 use cbb_query::{EventReference, QueryError};
 use cbb_server::build_trust_root;
+use cbb_spill::SpillVec;
 use cbb_workbench::{IncidentReport, MAX_REPORT_EVENTS};
 use futures::TryStreamExt;
 use serde_json::json;
@@ -88,17 +91,12 @@ async fn export_and_verify<T: Send + 'static>(
     let (result, log) = principal.open_queries(state).run_export(selection, false, &node.transparency).await?;
     let scope = principal.get_scope();
     let export = ExportInfo { exported_by: principal.name, exported_at: node.get_wall_time(), ..ExportInfo::default() };
-    let reservation = result.reserve_verification_memory(&log).ok_or_else(|| {
-        let cause = "the answer takes over half of query.memory_mib, so a node cannot also verify it; \
-                     export the bundle, and run `cbb verify` or `cbb report` on it";
-        HttpError::new(ErrorCode::TooLarge, cause)
-    })?;
-    let chunks = result.into_bundle(export, log).map_ok(Vec::from);
-    let bytes = Bytes::from(chunks.try_concat().await.map_err(HttpError::unavailable)?);
-    let reservation = reservation.await?;
+    let append = |mut file: SpillVec<u8>, chunk: Bytes| std::future::ready(file.write_all(&chunk).map(|()| file));
+    let file = result.into_bundle(export, log).try_fold(SpillVec::new(), append).await;
+    let bytes = Bytes::from(file.map_err(HttpError::unavailable)?);
     let trust_root = build_trust_root(&node.control.get_state());
     let verify = move || {
-        let _guards = (slot, reservation);
+        let _slot = slot;
         let mut outcome = verify_bundle(bytes.clone(), &trust_root, DecodeOptions::default(), &Serial);
         // The verifier recomputes them from the last entry before a move, which the bundle must hold.
         outcome.iter_mut().for_each(|bundle| scope.restrict_last_zones(&mut bundle.answer));

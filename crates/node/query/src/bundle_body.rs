@@ -19,6 +19,7 @@ use crate::engine::Engine;
 use crate::holders::HolderClient;
 use crate::outline_service::EncodeSection;
 use crate::render::ChargedAnswer;
+use crate::response::start_body;
 use crate::{Body, BundleSources, QueryResult};
 
 /// The most sections of one response that are being encoded or wait to be sent.
@@ -42,7 +43,7 @@ impl QueryResult {
         let key = self.engine.control.get_state().transparency.settings.derive_recorder_key();
         let (Self { engine, charged, slot, .. }, BundleSources { proofs, are_rosters_checked, section_nodes, .. }) =
             (self, sources);
-        let (responder, holders) = (engine.responder.clone(), Arc::new(HolderClient::new(engine.clone())));
+        let holders = Arc::new(HolderClient::new(engine.clone()));
         let source = Arc::new(SectionSource { engine, charged, redaction: export.redaction.clone(), section_nodes });
         // These two come last in the file, but can take as long as any robot's section.
         let last_sections =
@@ -64,7 +65,7 @@ impl QueryResult {
                 None => (finish(writer).await, None),
             }))
         });
-        responder.start_body(preamble.chain(rest), slot)
+        start_body(preamble.chain(rest), slot)
     }
 }
 

@@ -3,9 +3,7 @@
 use cbb_evidence::{Answer, DecodedRobot, Interval, RobotRecord, Selection};
 
 use crate::context::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
-use crate::fetch::DECODED_ENTRY_BYTES;
-use crate::loader::estimate_plan_memory;
-use crate::outlines::{OUTLINED_ENTRY_BYTES, Outlining};
+use crate::outlines::Outlining;
 use crate::plan::RobotPlan;
 use crate::session::Session;
 use crate::{BundleSources, QueryError, QueryResult, ScopedEngine};
@@ -51,15 +49,11 @@ impl Session {
         selection: &Selection,
         can_render: bool,
     ) -> Result<(Answer, Evaluator), QueryError> {
-        let is_decoded = can_render || selection.include_all_context;
-        let entry_bytes = if is_decoded { DECODED_ENTRY_BYTES } else { OUTLINED_ENTRY_BYTES[0] };
-        let (mut loader, plans) = self.look_up_selection(selection, entry_bytes, false).await?;
+        let (mut loader, plans) = self.look_up_selection(selection, false).await?;
         let is_permitted = |record: &RobotRecord| self.sites.covers(record, Interval::UNBOUNDED);
-        // A client holds all entries at once, so a node streams what would not fit its own memory.
         let suits_client = || {
             let mut robots = plans.iter().filter(|plan| !plan.portions.is_empty()).map(|plan| &plan.robot);
-            estimate_plan_memory(&plans).iter().sum::<u64>() <= self.engine.options.memory_bytes
-                && robots.all(|robot| is_permitted(&RobotRecord::from_placements(&self.state, robot)))
+            robots.all(|robot| is_permitted(&RobotRecord::from_placements(&self.state, robot)))
         };
         if plans.iter().map(RobotPlan::count_entries).sum::<u64>() > MAX_ENTRIES_FOR_DEEPER_CONTEXT
             && !selection.include_all_context

@@ -12,7 +12,6 @@ use cbb_platform::WorkClass;
 
 use crate::QueryError;
 use crate::loader::{EntrySet, Loader};
-use crate::messages::Scope;
 use crate::session::Session;
 use crate::targets::TargetStatus;
 
@@ -30,8 +29,6 @@ const MEMORY_SHARE: u64 = 16;
 const BLOCK_ENTRIES: u64 = 512;
 /// The chains whose segments are in memory at once while all context is loaded.
 const CHAINS_PER_BATCH: usize = 48;
-/// The memory of one decoded excerpt, beside its encoding.
-const EXCERPT_BYTES: u64 = 1500;
 
 /// The tokens that earlier rounds have handled. Both lists are sorted.
 #[derive(Default)]
@@ -68,7 +65,7 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
     for _ in 0..MAX_CONTEXT_ROUNDS {
         let MissingTargets { mut cited, mut cited_by_urgent, required } = take_new_targets(loader).await?;
         let entry_count = loader.count_entries();
-        let budget = get_context_budget(&loader.scope, entry_count);
+        let budget = get_context_budget(loader.session, entry_count);
         let is_affordable = |tokens: &[CitedEntry]| {
             estimate_read_entries(tokens.iter().map(|token| (token.chain_prefix, token.sequence))) <= budget
         };
@@ -116,8 +113,9 @@ fn is_skipped(loader: &Loader<'_>, token: &CitedEntry) -> bool {
 }
 
 /// Returns how many entries may be read as the context of `entry_count` entries.
-pub(crate) fn get_context_budget(scope: &Scope, entry_count: u64) -> u64 {
-    AFFORDABLE_ENTRIES.saturating_sub(entry_count).max(entry_count / 8).min(scope.max_entry_count / MEMORY_SHARE)
+pub(crate) fn get_context_budget(session: &Session, entry_count: u64) -> u64 {
+    let max_count = session.engine.options.count_memory_entries() / MEMORY_SHARE;
+    AFFORDABLE_ENTRIES.saturating_sub(entry_count).max(entry_count / 8).min(max_count)
 }
 
 /// Splits `tokens` into runs of one chain, and skips those of unregistered chains.
@@ -151,30 +149,16 @@ async fn load_omitted_targets(loader: &mut Loader<'_>) -> Result<(), QueryError>
             let is_new = |id: &RobotId| loader.robots.get(id).is_none_or(|robot| robot.get_entry_count() == 0);
             new_robots.extend(id.filter(is_new).map(|id| (id, sequences.clone())));
         }
-        let (used_bytes, entry_count) = (session.reservation.get_used_bytes(), loader.count_entries());
         loader.load_entries(entries).await?;
-        let bytes_per_entry =
-            (session.reservation.get_used_bytes() - used_bytes) / (loader.count_entries() - entry_count).max(1);
         let mut jobs = Vec::new();
         for (id, sequences) in new_robots {
             let header = loader.header.clone();
             jobs.extend(loader.robots.remove(&id).map(|mut robot| {
-                let entry_count = robot.get_entry_count() as u64;
-                let reduce =
-                    move || robot.reduce_to_excerpts(&header, &sequences).map(|bytes| (id, robot, entry_count, bytes));
+                let reduce = move || robot.reduce_to_excerpts(&header, &sequences).map(|()| (id, robot));
                 session.engine.platform.run_blocking(WorkClass::Query, reduce)
             }));
         }
-        for (id, robot, entry_count, excerpt_bytes) in futures::future::try_join_all(jobs).await? {
-            if let Some(excerpt_bytes) = excerpt_bytes {
-                session.reservation.release(entry_count * bytes_per_entry);
-                session
-                    .reservation
-                    .consume(excerpt_bytes as u64 + robot.get_entry_count() as u64 * EXCERPT_BYTES)
-                    .await?;
-            }
-            loader.robots.insert(id, robot);
-        }
+        loader.robots.extend(futures::future::try_join_all(jobs).await?);
     }
     Ok(())
 }

@@ -18,9 +18,6 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::holders::HolderClient;
-use crate::memory::{MemoryBudget, Reservation};
-use crate::render::estimate_encoding_bytes;
-use crate::response::Responder;
 use crate::service::Service;
 use crate::session::Session;
 use crate::timing::PhaseTimer;
@@ -44,13 +41,15 @@ const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The running queries that a node allows however late its live segments are.
 const MIN_RUNNING_QUERIES: usize = 1;
+/// The memory of one evaluated entry, without its compressed bytes and its citations.
+const MIN_ENTRY_BYTES: u64 = 250;
 
 /// The limits of a node's queries.
 #[derive(Clone, Debug)]
 pub struct QueryOptions {
-    /// Where the responses of slow readers are spilled.
+    /// Where answers continue that do not fit in `memory_bytes`.
     pub spill_directory: PathBuf,
-    /// The memory of all answers together, and so the largest answer.
+    /// The memory of all answers together.
     pub memory_bytes: u64,
     /// The size of all spill files together.
     pub spill_bytes: u64,
@@ -69,10 +68,31 @@ impl QueryOptions {
         Self {
             spill_directory: spill_directory.into(),
             memory_bytes: Self::DEFAULT_MEMORY_BYTES,
-            spill_bytes: 16 << 30,
+            spill_bytes: 64 << 30,
             max_running_queries: 8,
             max_open_queries: 128,
         }
+    }
+
+    /// Returns the limits that the node's process must apply with [`cbb_spill::set_limits`].
+    pub fn get_spill_limits(&self) -> cbb_spill::Limits {
+        let directory = self.spill_directory.clone();
+        cbb_spill::Limits { heap_bytes: self.memory_bytes, file_bytes: self.spill_bytes, directory }
+    }
+
+    /// Returns the number of entries that could fit in memory. It scales the optional parts of an answer.
+    pub(crate) fn count_memory_entries(&self) -> u64 {
+        self.memory_bytes / MIN_ENTRY_BYTES
+    }
+
+    /// Returns the number of entries beyond which a query cannot fit in memory and spill files together.
+    pub(crate) fn get_max_entry_count(&self) -> u64 {
+        (self.memory_bytes.saturating_add(self.spill_bytes) / MIN_ENTRY_BYTES).min(u32::MAX.into())
+    }
+
+    pub(crate) fn refuse_entry_count(&self, entry_count: u64) -> QueryError {
+        let limit = self.get_max_entry_count();
+        QueryError::TooLarge(format!("it reads at least {entry_count} entries, and the limit is {limit}"))
     }
 }
 
@@ -98,7 +118,6 @@ pub(crate) struct Engine {
     pub(crate) replica: Replica,
     pub(crate) options: QueryOptions,
     pub(crate) stats: QueryStats,
-    pub(crate) responder: Arc<Responder>,
     /// Shared equally between users.
     running_slots: FairPool,
     open_slots: Arc<Semaphore>,
@@ -192,15 +211,7 @@ impl QueryEngine {
         replica: Replica,
         options: QueryOptions,
     ) -> Self {
-        let budget = MemoryBudget::new(options.memory_bytes);
-        Service::register(platform.clone(), &mesh, control.clone(), store, replica.clone(), budget.clone());
-        let responder = Arc::new(Responder {
-            platform: platform.clone(),
-            budget,
-            spill_directory: options.spill_directory.clone(),
-            spill_limit_bytes: options.spill_bytes,
-            spilled_bytes: AtomicU64::new(0),
-        });
+        Service::register(platform.clone(), &mesh, control.clone(), store, replica.clone(), options.memory_bytes);
         Self(Arc::new(Engine {
             running_slots: replica.create_elastic_pool(options.max_running_queries, MIN_RUNNING_QUERIES),
             platform,
@@ -208,7 +219,6 @@ impl QueryEngine {
             control,
             replica,
             stats: QueryStats::default(),
-            responder,
             open_slots: Arc::new(Semaphore::new(options.max_open_queries)),
             part_slots: Arc::new(Semaphore::new(PARTS_PER_OPEN_QUERY * options.max_open_queries)),
             overdue_chains: Mutex::default(),
@@ -224,16 +234,6 @@ impl QueryEngine {
     /// Returns the counters.
     pub fn get_stats(&self) -> &QueryStats {
         &self.0.stats
-    }
-
-    /// Returns the memory that queries hold.
-    pub fn get_reserved_bytes(&self) -> u64 {
-        self.0.responder.budget.get_reserved_bytes()
-    }
-
-    /// Returns the size of the spill files.
-    pub fn get_spilled_bytes(&self) -> u64 {
-        self.0.responder.spilled_bytes.load(Ordering::Relaxed)
     }
 }
 
@@ -339,28 +339,23 @@ impl ScopedEngine {
     where
         F: Future<Output = (Result<(Answer, T), QueryError>, Session)>,
     {
-        let (mut remaining_attempts, mut reservation) =
-            (MAX_ATTEMPTS, Reservation::new(self.0.responder.budget.clone()));
+        let mut remaining_attempts = MAX_ATTEMPTS;
         let start = tokio::time::Instant::now();
         loop {
             remaining_attempts -= 1;
-            let (result, session) = attempt(self.start_session(reservation, remaining_attempts == 0).await).await;
+            let (result, session) = attempt(self.start_session(remaining_attempts == 0).await).await;
             if let Err(QueryError::Evidence(EvidenceError::UnregisteredChain { robot, chain })) = &result
                 && self.0.wait_for_registration(robot, *chain).await
                 && start.elapsed() < REGISTRATION_TIMEOUT
             {
                 remaining_attempts += 1;
             }
-            let mut result = result.map_err(|error| error.account_for_registry(session.is_state_confirmed));
-            if let Ok(encoding_bytes) = result.as_ref().map(|(answer, _)| estimate_encoding_bytes(answer)) {
-                result = session.reservation.reserve(0, encoding_bytes).await.and(result);
-            }
+            let result = result.map_err(|error| error.account_for_registry(session.is_state_confirmed));
             if let Err(QueryError::Interrupted(cause)) = &result
                 && remaining_attempts > 0
             {
                 tracing::debug!(cause, "starting a query again");
                 self.0.stats.retried_count.fetch_add(1, Ordering::Relaxed);
-                reservation = session.reservation.restart();
                 continue;
             }
             let (answer, output) = result?;
@@ -370,10 +365,10 @@ impl ScopedEngine {
 
     /// Starts a session that reads only indexes, and takes whatever replicas answer.
     pub(crate) async fn start_lookup_session(&self) -> Session {
-        self.start_session(Reservation::new(self.0.responder.budget.clone()), true).await
+        self.start_session(true).await
     }
 
-    async fn start_session(&self, reservation: Reservation, is_last_attempt: bool) -> Session {
+    async fn start_session(&self, is_last_attempt: bool) -> Session {
         let (engine, timer) = (self.0.clone(), Arc::new(PhaseTimer::new()));
         let is_state_confirmed = engine.confirm_state().await;
         timer.end_phase("registry");
@@ -383,7 +378,6 @@ impl ScopedEngine {
             holders: Arc::new(HolderClient::new(engine.clone())),
             is_state_confirmed,
             state: engine.control.get_state(),
-            reservation: Arc::new(reservation),
             is_last_attempt,
             is_listing: false,
             engine,

@@ -14,9 +14,8 @@ use tokio::time::Instant;
 use crate::alignment::{ProofSource, group_leaves, prove_evidence};
 use crate::context::{MAX_ENTRIES_FOR_DEEPER_CONTEXT, confirm_new_targets};
 use crate::early_proofs::EarlyProofs;
-use crate::fetch::DECODED_ENTRY_BYTES;
-use crate::loader::{Loader, estimate_plan_memory};
-use crate::outlines::{OUTLINED_ENTRY_BYTES, Outlining};
+use crate::loader::Loader;
+use crate::outlines::Outlining;
 use crate::plan::RobotPlan;
 use crate::seal_proofs::SealProofs;
 use crate::session::Session;
@@ -39,8 +38,6 @@ pub struct BundleSources {
     pub(crate) are_rosters_checked: bool,
     /// The replicas to ask for the sections of each outlined robot.
     pub(crate) section_nodes: BTreeMap<RobotId, Vec<NodeId>>,
-    /// The memory that decoding the outlined robots would take.
-    pub(crate) outlined_bytes: u64,
     /// Why the bundle will not verify with the cluster's present trust root.
     pub warning: Option<String>,
     /// Whether the cause of `warning` can be that this node is cut off from the log.
@@ -143,10 +140,8 @@ async fn export_selection(
     has_parts: bool,
     log: &ProofSource,
 ) -> Result<(Answer, BundleSources), QueryError> {
-    let entry_bytes = if selection.include_all_context { DECODED_ENTRY_BYTES } else { OUTLINED_ENTRY_BYTES[0] };
-    let (mut loader, mut plans) = session.look_up_selection(selection, entry_bytes, true).await?;
+    let (mut loader, mut plans) = session.look_up_selection(selection, true).await?;
     let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
-    session.reservation.check_limit(entry_count.saturating_mul(entry_bytes))?;
     let timeout = get_log_timeout(session, log);
     let seal_proofs = SealProofs::start(&loader, &plans, log, timeout);
     let early_proofs = EarlyProofs::request(&loader, &plans, log).await;
@@ -210,12 +205,11 @@ async fn finish_export(
     proofs.merge(seal_proofs.proofs);
     session.timer.end_phase("seals");
     let sources = loader.outlining.take().unwrap_or_default().sources;
-    let outlined_bytes = estimate_plan_memory(sources.values().map(|source| &source.plan)).iter().sum();
     let section_nodes = sources.into_iter().map(|(id, source)| (id, source.nodes)).collect();
     let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
     answer.retain_needed_proofs(&mut proofs);
-    let sources = BundleSources { proofs, section_nodes, outlined_bytes, ..BundleSources::default() };
+    let sources = BundleSources { proofs, section_nodes, ..BundleSources::default() };
     if policy.witnesses.is_empty() {
         return Ok((answer, sources));
     }

@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_evidence::{DefectRecord, EvidenceSegment};
+use cbb_evidence::{DefectRecord, EvidenceError, EvidenceSegment};
 use cbb_format::{CitationDigest, NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
+use cbb_spill::retain_bytes;
 
 use crate::QueryError;
 use crate::expiry::has_expiry;
@@ -19,12 +20,6 @@ use crate::session::Session;
 
 /// How long a quorum write of one page is awaited. Past it, the entries are reported as not saved.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
-/// The memory of one decoded entry in an answer, beside its compressed bytes.
-pub(crate) const DECODED_ENTRY_BYTES: u64 = 220;
-/// The memory of one citation, in its segment and in the lists that resolve it.
-const DECODED_CITATION_BYTES: u64 = 500;
-/// The memory of one decoded segment, beside its entries.
-const DECODED_SEGMENT_BYTES: u64 = 1000;
 
 /// What was read of one robot.
 pub(crate) struct Fetched {
@@ -47,7 +42,7 @@ struct Page {
 }
 
 impl Session {
-    /// Reads the records of `plan`, and charges their memory to the query.
+    /// Reads the records of `plan`.
     pub(crate) async fn fetch_segments(&self, plan: &RobotPlan) -> Result<Fetched, QueryError> {
         let mut is_available = plan.is_available;
         let mut can_repair = plan.is_available;
@@ -74,7 +69,7 @@ impl Session {
                     is_available = false;
                     break;
                 };
-                self.reservation.consume(page.records.iter().map(estimate_memory).sum()).await?;
+                cbb_spill::check_space().map_err(EvidenceError::from)?;
                 if !portion.is_saved && can_repair {
                     can_repair = self.repair_records(page.records.clone()).await;
                 }
@@ -130,7 +125,7 @@ impl Session {
     ) -> Result<Page, String> {
         let next_sequence = next_sequence.unwrap_or(u64::MAX);
         self.engine.stats.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        let parse = process_page(&self.engine.platform, bytes.len(), move || StoredRecord::parse_all(&bytes));
+        let parse = process_page(&self.engine.platform, bytes.len(), || StoredRecord::parse_all(&retain_bytes(bytes)));
         let records = parse.await.map_err(|error| error.to_string())?;
 
         // A replica that lost the range after the index lookup must not make it look absent.
@@ -154,12 +149,4 @@ impl Session {
         }
         is_saved
     }
-}
-
-fn estimate_memory(record: &StoredRecord) -> u64 {
-    let summary = record.get_summary();
-    let decoded_bytes = DECODED_SEGMENT_BYTES
-        + summary.range.sequences.get_count() * DECODED_ENTRY_BYTES
-        + summary.citation_count * DECODED_CITATION_BYTES;
-    record.get_length() as u64 + if record.is_tombstone() { 0 } else { decoded_bytes }
 }

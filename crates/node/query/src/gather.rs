@@ -10,7 +10,6 @@ use futures::future::try_join_all;
 
 use crate::QueryError;
 use crate::context::load_context;
-use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::loader::Loader;
 use crate::messages::{FindNames, NameField, Need, Scope};
 use crate::plan::RobotPlan;
@@ -92,18 +91,17 @@ impl Session {
 
     /// Answers `selection`.
     pub(crate) async fn gather_answer(&self, selection: &Selection) -> Result<Answer, QueryError> {
-        let (loader, plans) = self.look_up_selection(selection, DECODED_ENTRY_BYTES, false).await?;
+        let (loader, plans) = self.look_up_selection(selection, false).await?;
         let answer = self.load_evidence(loader, plans).await?.finish(cbb_evidence::assemble).await?;
         self.prioritize_backlog(&answer);
         Ok(answer)
     }
 
-    /// Returns an empty loader, and the plans for the window of `selection`, unless its entries
-    /// exceed the query memory at `entry_bytes` each. `needs_proofs` is as [`Scope::needs_proofs`].
+    /// Returns an empty loader, and the plans for the window of `selection`.
+    /// `needs_proofs` is as [`Scope::needs_proofs`].
     pub(crate) async fn look_up_selection(
         &self,
         selection: &Selection,
-        entry_bytes: u64,
         needs_proofs: bool,
     ) -> Result<(Loader<'_>, Vec<RobotPlan>), QueryError> {
         let site = self.resolve_selection(selection).await?;
@@ -112,14 +110,19 @@ impl Session {
         let entries_per_robot = MAX_ENTRIES_READ_ELSEWHERE / needs.len().max(1) as u64;
         let robot_count = needs.iter().filter(|(_, need)| matches!(need, Need::Window { .. })).count() as u64;
         let scope = Scope {
-            max_undated_entries: loader.scope.max_entry_count / 4 / robot_count.clamp(1, MAX_UNDATED_SHARES),
-            max_entry_count: self.engine.options.memory_bytes / entry_bytes,
+            max_undated_entries: self.engine.options.count_memory_entries()
+                / 4
+                / robot_count.clamp(1, MAX_UNDATED_SHARES),
             min_attested_entries: loader.scope.min_attested_entries.min(entries_per_robot),
             needs_proofs,
             ..loader.scope.clone()
         };
         let mut plans = self.plan_reads(&scope, needs).await?;
         self.timer.end_phase("survey");
+        let entry_count = plans.iter().map(RobotPlan::count_entries).sum();
+        if entry_count > scope.max_entry_count {
+            return Err(self.engine.options.refuse_entry_count(entry_count));
+        }
         // An unavailable shard can hide entries whose subjects name a selected robot.
         Arc::make_mut(&mut loader.header).is_fork_absence_confirmed = plans.iter().all(|plan| plan.is_available);
         let named_robots: BTreeSet<&String> = selection.robots.iter().collect();

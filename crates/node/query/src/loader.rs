@@ -17,9 +17,8 @@ use crate::QueryError;
 use crate::context::HandledTokens;
 use crate::context::get_context_budget;
 use crate::expiry::list_expiry_defects;
-use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::messages::{ChainNeed, Need, Scope};
-use crate::outlines::{OUTLINED_ENTRY_BYTES, Outlining};
+use crate::outlines::Outlining;
 use crate::plan::{Omissions, RobotPlan};
 use crate::session::Session;
 use crate::targets::TargetStatus;
@@ -31,19 +30,10 @@ const BATCH_BYTES: usize = 384 << 10;
 const MAX_CONCURRENT_BATCHES: usize = 4;
 /// Seals were checked at ingest, and the records have checksums.
 const DECODE_OPTIONS: DecodeOptions = DecodeOptions { keep_payloads: false, verify_seals: false };
-/// An entry's usual share of citations, segments and stored headers.
-const LIKELY_ENTRY_BYTES: u64 = 120;
 /// An incomplete robot that was elsewhere is read if it has fewer entries, and then proves its own holes.
 const MIN_ATTESTED_ENTRIES: u64 = 500;
 /// Robots that need no records are decoded in jobs of this many.
 const ROBOTS_PER_EMPTY_JOB: usize = 256;
-
-/// Returns the memory that `plans` certainly need, and what they probably need beyond that.
-pub(crate) fn estimate_plan_memory<'a>(plans: impl IntoIterator<Item = &'a RobotPlan>) -> [u64; 2] {
-    let add_plan = |(count, bytes), plan: &RobotPlan| (count + plan.count_entries(), bytes + plan.payload_bytes);
-    let (entry_count, payload_bytes) = plans.into_iter().fold((0, 0), add_plan);
-    [entry_count * DECODED_ENTRY_BYTES, entry_count * LIKELY_ENTRY_BYTES + payload_bytes / 2]
-}
 
 /// Plans, each with what is already loaded of its robot.
 type Job = Vec<(RobotPlan, Option<DecodedRobot>)>;
@@ -95,9 +85,9 @@ impl<'a> Loader<'a> {
                 false => Vec::new(),
             },
             clock_error_bound_ns: site.clock_error_bound_ns,
-            max_entry_count: session.engine.options.memory_bytes / DECODED_ENTRY_BYTES,
+            max_entry_count: session.engine.options.get_max_entry_count(),
             min_attested_entries: MIN_ATTESTED_ENTRIES,
-            max_undated_entries: session.engine.options.memory_bytes / DECODED_ENTRY_BYTES / 128,
+            max_undated_entries: session.engine.options.count_memory_entries() / 128,
         };
         let header = EvidenceHeader {
             is_registry_confirmed: session.is_state_confirmed,
@@ -159,7 +149,7 @@ impl<'a> Loader<'a> {
         let entry_count = plans.iter().map(RobotPlan::count_entries).sum();
         // With a type filter, most citations in the records are not those of the result.
         let budget = match self.header.selection.types.is_empty() && self.outlining.is_none() {
-            true => get_context_budget(&self.scope, entry_count),
+            true => get_context_budget(session, entry_count),
             false => u64::MAX,
         };
         let check = async { session.check_indexed_targets(receiver.concat().await, &read_chains, budget).await };
@@ -177,14 +167,6 @@ impl<'a> Loader<'a> {
         // The longest job bounds the latency, so it starts first.
         plans.sort_by_key(|plan| std::cmp::Reverse(plan.payload_bytes));
         let outlined_plans = Vec::from_iter(plans.extract_if(.., |plan| self.can_outline(plan)));
-        let outlined_count: u64 = outlined_plans.iter().map(RobotPlan::count_entries).sum();
-        let [certain_bytes, likely_bytes] = estimate_plan_memory(&plans);
-        let [certain_outline_bytes, likely_outline_bytes] = OUTLINED_ENTRY_BYTES.map(|bytes| bytes * outlined_count);
-        self.session
-            .reservation
-            .reserve(certain_bytes + certain_outline_bytes, likely_bytes + likely_outline_bytes)
-            .await?;
-
         let jobs = self.create_jobs(plans);
         let (outcomes, mut robots) =
             futures::try_join!(self.request_outlines(outlined_plans), self.run_jobs(jobs, citations))?;
@@ -196,8 +178,6 @@ impl<'a> Loader<'a> {
 
     /// Decodes `plans` on this node.
     pub(crate) async fn decode_plans(&mut self, plans: Vec<RobotPlan>) -> Result<Vec<LoadedRobot>, QueryError> {
-        let [certain_bytes, likely_bytes] = estimate_plan_memory(&plans);
-        self.session.reservation.reserve(certain_bytes, likely_bytes).await?;
         let jobs = self.create_jobs(plans);
         self.run_jobs(jobs, unbounded().0).await
     }

@@ -9,7 +9,7 @@ use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::revocation::Revocations;
-use crate::service::{QUEUE_TIMEOUT, Service, ServiceError};
+use crate::service::{Service, ServiceError};
 
 /// Asks for the [`Outline`] of the records that overlap `sequences`.
 #[derive(Serialize, Deserialize)]
@@ -21,8 +21,6 @@ pub(crate) struct OutlineRobot {
     pub(crate) stream: StreamKey,
     pub(crate) sequences: SequenceSet,
     pub(crate) leaves: Vec<RangeLeaf>,
-    /// About how much memory the evaluation takes.
-    pub(crate) required_bytes: u64,
 }
 
 impl Rpc for OutlineRobot {
@@ -45,9 +43,7 @@ impl Rpc for EncodeSection {
 
 impl Service {
     pub(crate) async fn outline_robot(&self, request: OutlineRobot) -> Result<Option<Outline>, ServiceError> {
-        let OutlineRobot { header_json, record, revocations, stream, sequences, leaves, required_bytes } = request;
-        let reservation = self.budget.reserve_for_job(required_bytes, QUEUE_TIMEOUT).await;
-        let _reservation = reservation.ok_or(ServiceError::OutOfMemory { required_bytes })?;
+        let OutlineRobot { header_json, record, revocations, stream, sequences, leaves } = request;
         let records = self.store.read_selected_records(&stream, sequences.clone(), usize::MAX).await?.records;
         if self.is_forked(&stream) {
             return Ok(None);

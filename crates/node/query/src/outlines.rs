@@ -11,16 +11,12 @@ use cbb_merkle::RangeLeaf;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::QueryError;
-use crate::loader::{Loader, estimate_plan_memory};
+use crate::loader::Loader;
 use crate::messages::ContainsEntries;
 use crate::outline_service::OutlineRobot;
 use crate::plan::RobotPlan;
 use crate::revocation::Revocations;
 
-/// The memory that an outlined entry needs at least, and usually.
-pub(crate) const OUTLINED_ENTRY_BYTES: [u64; 2] = [4, 24];
-/// The memory of one log leaf with its proof.
-const LEAF_BYTES: usize = 1000;
 const MAX_CONCURRENT_OUTLINES: u64 = 48;
 
 /// The state of an export that uses outlines.
@@ -47,7 +43,7 @@ pub(crate) enum OutlineOutcome {
 }
 
 fn estimate_evaluation_bytes(plan: &RobotPlan) -> u64 {
-    estimate_plan_memory([plan]).iter().sum()
+    plan.count_entries() * 340 + plan.payload_bytes / 2
 }
 
 impl Loader<'_> {
@@ -152,7 +148,6 @@ impl Loader<'_> {
             stream,
             sequences: portions().flat_map(|portion| portion.sequences.get_ranges()).copied().collect(),
             leaves: leaves.cloned().unwrap_or_default(),
-            required_bytes: estimate_evaluation_bytes(&plan),
         };
         let holders = session.holders.rank_holders(&stream, &holders);
         let others = holders.iter().copied().filter(|&node| Some(node) != replica);
@@ -168,7 +163,6 @@ impl Loader<'_> {
         let Some(outline) = outline else {
             return Ok(OutlineOutcome::Declined(plan));
         };
-        session.reservation.consume((outline.estimate_memory() + request.leaves.len() * LEAF_BYTES) as u64).await?;
         let replicas = session.state.shards.get(plan.robot.shard).into_iter().flat_map(|shard| shard.list_nodes());
         nodes.extend(Vec::from_iter(replicas.filter(|node| !nodes.contains(node))));
         let robot = DecodedRobot::from_outline(&self.header, evidence, outline)?;

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bundle_body::{Page, SectionSource, await_sections};
 use crate::holders::HolderClient;
-use crate::service::QUEUE_TIMEOUT;
+use crate::response::start_body;
 use crate::tickets::{FIRST_ROBOT_INDEX, PROOFS_INDEX, Permit, PlanIdentity, REGISTRY_INDEX, TicketKey};
 use crate::{Body, BundleSources, QueryError, QueryResult, ScopedEngine};
 
@@ -166,7 +166,7 @@ impl ScopedEngine {
         let lister = planner.clone();
         let parts = platform.run_blocking(WorkClass::Query, move || Ok((lister.list_parts(), Bytes::new())));
         let body = encode_frames(stream::once(parts)).chain(list_frames(planner, sources).flatten_stream());
-        self.0.responder.start_body(body, slot)
+        start_body(body, slot)
     }
 
     /// Starts streaming the plan of a bundle, whose tickets are valid for `export.exported_by`.
@@ -212,11 +212,6 @@ impl ScopedEngine {
             key.open_ticket(&request.ticket, engine.platform.clock.get_wall_time())?;
         let refuse = |resource| QueryError::Overloaded(format!("other readers leave this node no {resource}; retry"));
         let slot = engine.part_slots.clone().try_acquire_owned().map_err(|_| refuse("slot for a part"))?;
-        let lengths = pages.iter().map(|(page, _)| page.estimate_length() as u64);
-        let held_bytes = lengths.clone().sum::<u64>().min(lengths.max().unwrap_or(0) * MAX_CONCURRENT_PAGES as u64);
-        let budget = &engine.responder.budget;
-        let reservation = budget.reserve_for_job(held_bytes.min(budget.get_limit_bytes()), QUEUE_TIMEOUT).await;
-        let reservation = reservation.ok_or_else(|| refuse("query memory for a part"))?;
         let holders = Arc::new(HolderClient::new(engine.clone()));
         let request_page = move |(index, mut page): (usize, Page)| {
             engine.sort_by_preference(&mut page.1);
@@ -224,10 +219,9 @@ impl ScopedEngine {
         };
         let sections = stream::iter((first_index..).zip(pages).skip(request.skipped_count)).map(request_page);
         let frames = encode_frames(sections.buffered(MAX_CONCURRENT_PAGES).map_ok(move |(index, section)| {
-            let _held = &reservation;
             (Frame::Section(key.issue_receipt(identity, index, section.digest)), section.bytes)
         }));
-        Ok(self.0.responder.start_body(frames, slot))
+        Ok(start_body(frames, slot))
     }
 
     /// Returns the manifest section of an export. Nodes have made and authenticated all that it states.

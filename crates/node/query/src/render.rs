@@ -11,8 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::EventList;
 use crate::engine::Engine;
-use crate::memory::Reservation;
-use crate::response::Body;
+use crate::response::{Body, start_body};
 use crate::session::Session;
 
 /// The most encoding jobs of one response that run or wait to be sent.
@@ -21,13 +20,6 @@ const MAX_CONCURRENT_JOBS: usize = 8;
 const JOB_BYTES: usize = 2 << 20;
 /// About how much JSON an event has beside its payload.
 const EVENT_JSON_BYTES: usize = 512;
-
-/// Returns the memory that the encoding jobs of `answer` hold at once, with ordinary payloads.
-pub(crate) fn estimate_encoding_bytes(answer: &Answer) -> u64 {
-    let output_bytes = ((answer.get_summary().event_count + answer.get_summary().context_count) * 2 * EVENT_JSON_BYTES)
-        .min(2 * MAX_CONCURRENT_JOBS * JOB_BYTES);
-    (output_bytes + answer.estimate_payload_cache_bytes()) as u64
-}
 
 /// The layout of a JSON result. Both put each event on a line of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +32,7 @@ pub enum JsonLayout {
 
 impl JsonLayout {
     /// Returns what precedes the line break before the first event.
-    pub(crate) fn encode_prefix(self, summary: &AnswerSummary) -> String {
+    fn encode_prefix(self, summary: &AnswerSummary) -> String {
         let list = EventList::new(summary, "events", Vec::new());
         match self {
             Self::Document => list.encode_prefix(),
@@ -48,7 +40,7 @@ impl JsonLayout {
         }
     }
 
-    pub(crate) fn get_separator(self) -> &'static [u8] {
+    fn get_separator(self) -> &'static [u8] {
         if self == Self::Document { b",\n" } else { b"\n" }
     }
 
@@ -56,23 +48,23 @@ impl JsonLayout {
         if self == Self::Document { b"\n]}\n" } else { b"\n" }
     }
 
-    pub(crate) fn enclose_events(self, prefix: String, events: Body) -> Body {
+    fn enclose_events(self, prefix: String, events: Body) -> Body {
         let suffix = Bytes::from_static(self.get_suffix());
         stream::iter([Ok(prefix.into())]).chain(events).chain(stream::iter([Ok(suffix)])).boxed()
     }
 }
 
-/// An answer, with the memory that it is charged for.
+/// An answer that is freed on the query pool.
 pub struct ChargedAnswer {
     platform: Platform,
     /// `None` only during the drop.
-    contents: Option<(Answer, Arc<Reservation>)>,
+    contents: Option<Answer>,
 }
 
 impl AsRef<Answer> for ChargedAnswer {
     #[inline]
     fn as_ref(&self) -> &Answer {
-        &self.contents.as_ref().expect("the answer has not been dropped").0
+        self.contents.as_ref().expect("the answer has not been dropped")
     }
 }
 
@@ -96,24 +88,8 @@ pub struct QueryResult {
 
 impl QueryResult {
     pub(crate) fn new(session: Session, answer: Answer, slot: OwnedSemaphorePermit) -> Self {
-        let charged = Arc::new(ChargedAnswer {
-            platform: session.engine.platform.clone(),
-            contents: Some((answer, session.reservation)),
-        });
+        let charged = Arc::new(ChargedAnswer { platform: session.engine.platform.clone(), contents: Some(answer) });
         Self { engine: session.engine, charged, slot, server_timing: session.timer.format_server_timing() }
-    }
-
-    /// Returns a future that reserves memory for verifying this answer's bundle, until its output is
-    /// dropped, or `None` if that exceeds the limit. Await it after this result's body has ended.
-    pub fn reserve_verification_memory(
-        &self,
-        sources: &crate::BundleSources,
-    ) -> Option<impl Future<Output = Result<impl Send + use<>, crate::QueryError>> + use<>> {
-        // The verifier's own answer, and as much again for the bundle and the report's archive.
-        let required_bytes = 2 * (self.charged.contents.as_ref()?.1.get_used_bytes() + sources.outlined_bytes);
-        let reservation = Reservation::new(self.engine.responder.budget.clone());
-        let reserve = async move { reservation.consume(required_bytes).await.map(|()| reservation) };
-        (required_bytes <= self.engine.options.memory_bytes).then_some(reserve)
     }
 
     /// Returns how long each phase of the query took, as the value of a `Server-Timing` header.
@@ -126,22 +102,16 @@ impl QueryResult {
         (*self.charged).as_ref()
     }
 
-    /// Returns the answer, which no body shares yet.
-    pub(crate) fn get_answer_mut(&mut self) -> &mut Answer {
-        let charged = Arc::get_mut(&mut self.charged).expect("only a body shares the answer");
-        &mut charged.contents.as_mut().expect("the answer has not been dropped").0
-    }
-
     /// Starts streaming what `encode` produces from the answer.
     pub fn into_body(self, encode: impl FnOnce(Platform, Arc<ChargedAnswer>) -> Body) -> Body {
         let source = encode(self.engine.platform.clone(), self.charged);
-        self.engine.responder.start_body(source, self.slot)
+        start_body(source, self.slot)
     }
 
     /// Starts streaming the document of an explanation or a search.
     pub fn into_event_list(self, list: EventList) -> Body {
         let source = encode_event_list(self.engine.platform.clone(), self.charged, list);
-        self.engine.responder.start_body(source, self.slot)
+        start_body(source, self.slot)
     }
 }
 
@@ -151,8 +121,7 @@ where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
     let prefix = layout.encode_prefix((*answer).as_ref().get_summary());
-    let ids = (*answer).as_ref().get_event_ids().to_vec();
-    layout.enclose_events(prefix, encode_events(platform, answer, ids, true, [b"\n", layout.get_separator()]))
+    layout.enclose_events(prefix, encode_events(platform, answer, None, layout))
 }
 
 /// Encodes `list`, whose events are those of `answer`, as one JSON document.
@@ -161,26 +130,20 @@ where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
     let (layout, prefix) = (JsonLayout::Document, list.encode_prefix());
-    layout.enclose_events(prefix, encode_events(platform, answer, list.ids, false, [b"\n", layout.get_separator()]))
+    layout.enclose_events(prefix, encode_events(platform, answer, Some(list.ids), layout))
 }
 
-/// Encodes the events of `ids`. The first of `separators` precedes the first event, and the second each other.
-pub(crate) fn encode_events<A>(
-    platform: Platform,
-    answer: Arc<A>,
-    ids: Vec<EventId>,
-    marks_context: bool,
-    separators: [&'static [u8]; 2],
-) -> Body
+/// Encodes the events of `chosen_ids`, or else the listed ones.
+fn encode_events<A>(platform: Platform, answer: Arc<A>, chosen_ids: Option<Vec<EventId>>, layout: JsonLayout) -> Body
 where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
-    let (splitter, mut start) = (answer.clone(), 0);
+    let (splitter, marks_context, mut start) = (answer.clone(), chosen_ids.is_none(), 0);
     let jobs = std::iter::from_fn(move || {
-        let (mut end, mut byte_count) = (start, 0);
+        let answer = (*splitter).as_ref();
+        let (ids, mut end, mut byte_count) = (chosen_ids.as_deref().unwrap_or(answer.get_event_ids()), start, 0);
         while end < ids.len() && byte_count < JOB_BYTES {
-            let event = (*splitter).as_ref().get_event_by_id(ids[end]);
-            byte_count += EVENT_JSON_BYTES + event.estimate_length() * 4 / 3;
+            byte_count += EVENT_JSON_BYTES + answer.get_event_by_id(ids[end]).estimate_length() * 4 / 3;
             end += 1;
         }
         let first = std::mem::replace(&mut start, end);
@@ -193,10 +156,10 @@ where
             let (mut writer, mut output) = (EventWriter::new(answer), Vec::with_capacity(byte_count + byte_count / 4));
             writer.marks_context = marks_context;
             for (position, id) in (first..).zip(ids) {
-                output.extend_from_slice(separators[usize::from(position > 0)]);
+                output.extend_from_slice(if position == 0 { b"\n" } else { layout.get_separator() });
                 writer.write(&answer.get_event_by_id(id), &mut output).map_err(io::Error::other)?;
             }
-            Ok(Bytes::from(output))
+            Ok(cbb_spill::retain_bytes(output.into()))
         })
     };
     stream::iter(jobs).map(encode).buffered(MAX_CONCURRENT_JOBS).boxed()

@@ -13,7 +13,6 @@ use cbb_storage::{RecordPage, Store, StoreError};
 use tokio::sync::Semaphore;
 
 use crate::count_service::CountMatches;
-use crate::memory::MemoryBudget;
 use crate::messages::{
     ContainsEntries, FindNames, IndexLookup, NameField, QuorumRead, ReadPresence, ReadRecords, ShardRequest,
     ShardResponse,
@@ -57,8 +56,6 @@ pub(crate) enum ServiceError {
     Format(#[from] cbb_format::FormatError),
     #[error("{MAX_CONCURRENT_READS} other reads ran for {SLOT_TIMEOUT:?}")]
     Overloaded,
-    #[error("{required_bytes} bytes of query memory were unavailable for {QUEUE_TIMEOUT:?}")]
-    OutOfMemory { required_bytes: u64 },
     #[error("the replica no longer holds the requested entries")]
     NotHeld,
     #[error("the stream has forked")]
@@ -73,7 +70,6 @@ pub(crate) struct Service {
     pub(crate) store: Store,
     pub(crate) node: NodeId,
     pub(crate) control: Control,
-    pub(crate) budget: Arc<MemoryBudget>,
     pub(crate) page_cache: PageCache,
     replica: Replica,
     read_slots: Semaphore,
@@ -87,15 +83,14 @@ impl Service {
         control: Control,
         store: Store,
         replica: Replica,
-        budget: Arc<MemoryBudget>,
+        memory_bytes: u64,
     ) {
         let service = Arc::new(Self {
             platform,
             store,
             node: mesh.get_node_id(),
             control,
-            page_cache: PageCache::new(budget.get_limit_bytes() / PAGE_CACHE_SHARE),
-            budget,
+            page_cache: PageCache::new(memory_bytes / PAGE_CACHE_SHARE),
             replica,
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
         });

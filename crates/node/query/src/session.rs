@@ -13,10 +13,8 @@ use futures::future::RemoteHandle;
 
 use crate::QueryError;
 use crate::engine::Engine;
-use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::hedge::collect_replies;
 use crate::holders::HolderClient;
-use crate::memory::Reservation;
 use crate::messages::{QuorumRead, ShardRequest, ShardResponse};
 use crate::reconcile::has_quorum;
 use crate::timing::PhaseTimer;
@@ -26,7 +24,7 @@ const METADATA_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// How long a query waits for a shard map that a replica has reported.
 const NEWER_VERSION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// One attempt at a query, on one version of the control state. Clones share its memory and its timer.
+/// One attempt at a query, on one version of the control state. Clones share its timer.
 #[derive(Clone)]
 pub(crate) struct Session {
     pub(crate) engine: Arc<Engine>,
@@ -34,7 +32,6 @@ pub(crate) struct Session {
     /// The sites that the caller may read.
     pub(crate) sites: Arc<SiteScope>,
     pub(crate) is_state_confirmed: bool,
-    pub(crate) reservation: Arc<Reservation>,
     /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
     pub(crate) is_last_attempt: bool,
     /// Whether the caller needs only the listed events and the summary, so that a type filter can skip records.
@@ -138,8 +135,7 @@ impl Session {
 
         for (_, response) in &responses {
             if let ShardResponse::TooLarge { entry_count } = response {
-                let required_bytes = entry_count.saturating_mul(DECODED_ENTRY_BYTES);
-                return Err(QueryError::TooLarge { required_bytes, limit_bytes: self.engine.options.memory_bytes });
+                return Err(self.engine.options.refuse_entry_count(*entry_count));
             }
         }
         if let Some(version) = find_newer_version(&responses).filter(|_| !self.is_last_attempt) {

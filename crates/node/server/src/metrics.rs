@@ -165,8 +165,8 @@ fn add_storage_and_query_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_gauge("cbb_archive_healthy", "Whether the node can use the archive, and its latest scheduled work succeeded.", archive.last_error.or(archive.access_error).or(node.history.state_archiver.get_last_error()).is_none().into());
     metrics.add_counter("cbb_scrubbed_bytes", "Bytes reread by the scrubber.", store.scrubbed_bytes);
     metrics.add_counter("cbb_damaged_blocks", "Reads that failed their checksum.", store.damage_count);
-    metrics.add_gauge("cbb_query_memory_bytes", "Memory that queries hold.", node.queries.get_reserved_bytes() as f64);
-    metrics.add_gauge("cbb_query_spill_bytes", "Responses spilled for slow readers.", node.queries.get_spilled_bytes() as f64);
+    metrics.add_gauge("cbb_query_memory_bytes", "Memory that queries hold.", cbb_spill::get_heap_bytes() as f64);
+    metrics.add_gauge("cbb_query_spill_bytes", "Temporary files that queries hold.", cbb_spill::get_file_bytes() as f64);
     metrics.add_counter("cbb_query_read_bytes", "Bytes that queries read from replicas.", queries.read_bytes.load(Relaxed));
     metrics.add_counter("cbb_query_repaired_records", "Records that queries wrote to a quorum.", queries.repaired_record_count.load(Relaxed));
     metrics.add_family("cbb_queries", "Queries, exports, explanations and searches.", "outcome", [

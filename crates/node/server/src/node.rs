@@ -125,13 +125,15 @@ impl Node {
             replica.clone(),
             Arc::new(AttestationClient::default()),
         );
+        let query_options = config.query.to_options(data_directory, config.memory_mib);
+        cbb_spill::set_limits(query_options.get_spill_limits());
         let queries = QueryEngine::start(
             platform.clone(),
             mesh.clone(),
             control.clone(),
             store.clone(),
             replica.clone(),
-            config.query.to_options(data_directory, config.memory_mib),
+            query_options,
         );
 
         let identity = Arc::new(IdentityFile::new(platform.clone(), config.identity_file.clone(), identity));

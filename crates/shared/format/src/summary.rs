@@ -149,7 +149,7 @@ impl Summary {
             flags: SummaryFlags::default(),
             citation_count: decoded.get_citations().len() as u64,
             max_unmerged_hlc: 0,
-            payload_bytes: decoded.get_payload_length() as u64,
+            payload_bytes: decoded.get_payloads().len() as u64,
             types: SmallVec::new(),
             retained_types: SmallVec::new(),
             zones: SmallVec::new(),

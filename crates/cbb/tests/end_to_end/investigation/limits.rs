@@ -44,10 +44,10 @@ async fn answers_while_more_stalled_readers_wait_than_fit_in_memory() {
 }
 
 #[tokio::test]
-async fn refuses_export_that_exceeds_the_memory_limit() {
-    let (cluster, QueryRequest { selection, .. }) = start_with_events("[query]\nmemory_mib = 2").await;
-    let selection = format!("--site plant --from {} --to {}", selection.from, selection.to);
-    cluster.run(&format!("export {selection} --output large.cbb")).await.assert_error(2, "the limit is 2 MiB");
+async fn refuses_only_what_exceeds_memory_and_spill_files_together() {
+    let (cluster, request) = start_with_events("[query]\nmemory_mib = 2\nspill_mib = 1").await;
+    let selection = format!("--site plant --from {} --to {}", request.selection.from, request.selection.to);
+    cluster.run(&format!("export {selection} --output large.cbb")).await.assert_error(2, "raise query.spill_mib");
     let found = cluster.run(&format!("search {selection} --text 19999 --format json")).await.parse_json();
     assert_eq!(list_types(&found["events"]), ["scan"]);
 }
@@ -62,7 +62,7 @@ robots.citations = { share = 0.2, targets = [{ kind = "nearby" }] }
 
 #[tokio::test]
 async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
-    let cluster = TestCluster::start_with(3, "[query]\nmemory_mib = 32").await;
+    let cluster = TestCluster::start_with(3, "[query]\nmemory_mib = 4").await;
     std::fs::write(cluster.get_path("history.toml"), HISTORY_SCENARIO).unwrap();
     cluster.run("sim history.toml --report report.json").await.assert_success();
     let report: Value = serde_json::from_slice(&std::fs::read(cluster.get_path("report.json")).unwrap()).unwrap();
@@ -84,10 +84,16 @@ async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
     }
     assert_eq!(crate::harness::list_field(&answer["incomplete"], "reason"), ["not_sealed"; 8]);
 
+    // A node has only 4 MiB for the evaluation that the client ran in memory.
     let read_file = async |format: &str| {
         cluster.run(&format!("query {selection} --format {format} --output events.{format}")).await.assert_success();
-        std::fs::read(cluster.get_path(format!("events.{format}"))).unwrap()
+        let selection = json!({"site": "depot", "from": "2020-01-01T00:00:00Z", "to": "2120-01-01T00:00:00Z"});
+        let request = Request::post(QUERY_PATH, &json!({"selection": selection, "format": format}));
+        let file = std::fs::read(cluster.get_path(format!("events.{format}"))).unwrap();
+        assert!(cluster.nodes.client().fetch_bytes(&request).await.unwrap() == file, "{format}");
+        file
     };
+    read_file("json").await;
     let sequences = Vec::from_iter(events.iter().map(|event| event["sequence"].as_u64().unwrap()));
     let assert_has_all_events = |mut actual: Vec<u64>| {
         let mut expected = sequences.clone();
@@ -128,7 +134,7 @@ async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
         assert!(list_payloads(&offline) == list_payloads(&answer));
     }
 
-    // A zone selects its visitors for the whole window, also in the slices that they spent elsewhere.
+    // A zone selects its visitors for the whole window, also for the time that they spent elsewhere.
     let zones: std::collections::BTreeSet<_> = events.iter().filter_map(|event| event["zone"].as_str()).collect();
     let zones = Vec::from_iter(zones.iter().copied().take((zones.len() - 1).max(1)));
     let is_in_zones = |event: &&&Value| zones.iter().any(|zone| event["zone"] == *zone);

@@ -99,7 +99,6 @@ impl PageSection {
             let summary = record.get_summary();
             Part {
                 segment,
-                decoded: None,
                 clocks: [summary.first, summary.last],
                 starts_boot: summary.flags.intersects(SummaryFlags::BOOT),
                 is_mergeable: has_small_segments || withheld.overlaps(segment.sequences),

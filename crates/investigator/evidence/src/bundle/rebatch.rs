@@ -41,9 +41,8 @@ pub(super) fn rebatch_segments(
         let (segment, decoded) = (&loaded.segment, &loaded.decoded);
         Part {
             segment,
-            decoded: loaded.has_payloads.then_some(decoded),
             clocks: [0, decoded.get_entry_count() - 1].map(|row| decoded.get_header(row).into()),
-            starts_boot: decoded.get_entry(0).event_type == system::BOOT,
+            starts_boot: decoded.get_entry(0).event_type() == system::BOOT,
             // Which branch of a fork is the trunk depends on segment boundaries, so those are kept.
             is_mergeable: loaded.class == StreamClass::Sealed && robot.find_fork(segment.chain).is_none(),
             class: loaded.class,
@@ -66,8 +65,6 @@ pub(super) fn rebatch_segments(
 /// A segment on its way into a bundle.
 pub(super) struct Part<'a> {
     pub segment: &'a Segment,
-    /// Its entries, if their payloads are in memory.
-    pub decoded: Option<&'a DecodedSegment>,
     /// The clocks of its first and last entry.
     pub clocks: [ClockReading; 2],
     pub starts_boot: bool,
@@ -104,15 +101,15 @@ fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, re
             next.index < branch.entries.len() && branch.get_hash(next.index, &robot.segments) == hash
         });
         previous = next.or_else(|| {
-            find_entry(&robot.branches, &robot.segments, loaded.segment.chain, entry.header.sequence, hash)
+            find_entry(&robot.branches, &robot.segments, loaded.segment.chain, entry.header().sequence, hash)
         });
         let position = previous.expect("every entry is in a branch");
         let id = EventId { track: answer.table.get_track(robot_index, position.branch), index: position.index as u32 };
-        let is_unlisted = answer.listings.get(id) == Listing::Omitted && !is_system_type(entry.event_type);
+        let is_unlisted = answer.listings.get(id) == Listing::Omitted && !is_system_type(entry.event_type());
         is_unlisted
-            || matches!(entry.payload, Payload::Redacted { .. })
+            || entry.get_payload_range().is_none()
             || answer.withheld.binary_search(&id).is_ok()
-            || redaction.applies_to(&robot.record.name, entry.event_type)
+            || redaction.applies_to(&robot.record.name, entry.event_type())
     });
     collect_sequences(loaded.segment.sequences.first, withheld)
 }
@@ -195,10 +192,8 @@ impl GroupWriter {
         }
         self.builder.reset(first.chain, first.sequences.first, first.previous_hash);
         for part in group {
-            if part.decoded.is_none() {
-                self.scratch.decode_unverified(part.segment)?;
-            }
-            for entry in part.decoded.unwrap_or(&self.scratch).iter_entries() {
+            self.scratch.decode_unverified(part.segment)?;
+            for entry in self.scratch.iter_entries() {
                 let sequence = entry.header.sequence;
                 let payload = if part.withheld.contains(sequence) {
                     Payload::Redacted { digest: entry.payload.compute_digest(sequence) }

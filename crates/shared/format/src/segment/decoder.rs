@@ -14,8 +14,6 @@ use crate::{
 const FIELD: &str = "header section";
 /// Subjects in one segment. A subject takes one encoded byte but up to 279 decoded bytes.
 const MAX_SEGMENT_SUBJECTS: usize = 1 << 18;
-/// A copy without payloads keeps the subjects only if they take at most this much memory per entry.
-const MAX_COPIED_SUBJECT_BYTES: usize = 48;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Disclosure {
@@ -33,8 +31,6 @@ pub(super) struct Row {
     pub zone: u32,
     source: u32,
     subjects: Range<u32>,
-    /// Also counts those that a copy lacks.
-    subject_count: u16,
     citations: Range<u32>,
     payload: Range<u32>,
     pub disclosure: Disclosure,
@@ -52,9 +48,6 @@ pub struct DecodedSegment {
     pub(super) system_events: Vec<(usize, SystemEvent)>,
     chains: Vec<ChainId>,
     subjects: Vec<Name>,
-    /// The memory of all subjects, also of those that a copy lacks.
-    subject_bytes: usize,
-    lacks_subjects: bool,
     citations: Vec<Citation>,
     pub(super) redacted_digests: Vec<Hash>,
     header_bytes: Vec<u8>,
@@ -91,7 +84,7 @@ impl DecodedSegment {
     /// Decodes the headers and payloads, without hashing or checking anything.
     pub fn decode_unverified(&mut self, segment: &Segment) -> Result<(), FormatError> {
         self.decode_headers(segment)?;
-        segment.payload_section.decompress(segment.get_bytes(), "payload section", &mut self.payload_bytes)
+        segment.decompress_payloads(&mut self.payload_bytes)
     }
 
     /// Like [`Self::decode_headers`], for a segment that has been verified before. An entry with a
@@ -115,7 +108,6 @@ impl DecodedSegment {
         self.system_events.clear();
         self.chains.clear();
         self.subjects.clear();
-        (self.subject_bytes, self.lacks_subjects) = (0, false);
         self.citations.clear();
         self.redacted_digests.clear();
         self.payload_bytes.clear();
@@ -200,7 +192,6 @@ impl DecodedSegment {
                 zone,
                 source,
                 subjects: subjects_start..self.subjects.len() as u32,
-                subject_count: (self.subjects.len() as u32 - subjects_start) as u16,
                 citations: citations_start..self.citations.len() as u32,
                 payload: payload_start as u32..payload_end as u32,
                 disclosure,
@@ -218,9 +209,7 @@ impl DecodedSegment {
     fn read_subjects(&mut self, reader: &mut Reader<'_>) -> Result<(), FormatError> {
         for _ in 0..reader.read_count("subject count", MAX_SUBJECTS)? {
             let index = self.read_name(reader)?;
-            let name = &self.names[index as usize];
-            self.subject_bytes += size_of::<Name>() + name.len();
-            self.subjects.push(name.clone());
+            self.subjects.push(self.names[index as usize].clone());
         }
         FormatError::check_limit("subject count of the segment", self.subjects.len(), MAX_SEGMENT_SUBJECTS)
     }
@@ -240,51 +229,6 @@ impl DecodedSegment {
             self.citations.push(Citation { token, signature: reader.read_option(TokenSignature::read)? });
         }
         Ok(())
-    }
-
-    /// Returns a copy without the payloads and scratch buffers. Its entries have empty payloads,
-    /// and only their first subject if [`Self::lacks_subjects`].
-    pub fn clone_without_payloads(&self) -> Self {
-        let mut copy = Self {
-            chain: self.chain,
-            previous_hash: self.previous_hash,
-            rows: self.rows.clone(),
-            hashes: self.hashes.clone(),
-            system_events: self.system_events.clone(),
-            subject_bytes: self.subject_bytes,
-            lacks_subjects: self.subject_bytes > self.rows.len() * MAX_COPIED_SUBJECT_BYTES,
-            citations: self.citations.clone(),
-            redacted_digests: self.redacted_digests.clone(),
-            ..Self::default()
-        };
-        if !copy.lacks_subjects {
-            (copy.names, copy.subjects) = (self.names.clone(), self.subjects.clone());
-            return copy;
-        }
-        // The dictionary has the subjects too.
-        let mut new_indexes = vec![None; self.names.len()];
-        for row in &mut copy.rows {
-            for index in [&mut row.event_type, &mut row.zone, &mut row.source] {
-                *index = *new_indexes[*index as usize].get_or_insert_with(|| {
-                    copy.names.push(self.names[*index as usize].clone());
-                    copy.names.len() as u32 - 1
-                });
-            }
-            let start = copy.subjects.len() as u32;
-            copy.subjects.extend(self.subjects[widen(&row.subjects)].first().cloned());
-            row.subjects = start..copy.subjects.len() as u32;
-        }
-        copy
-    }
-
-    /// Whether this is a copy in which each entry has only its first subject.
-    pub fn lacks_subjects(&self) -> bool {
-        self.lacks_subjects
-    }
-
-    /// Returns about how much memory all subjects take once they are decoded.
-    pub fn estimate_subject_bytes(&self) -> usize {
-        self.subject_bytes
     }
 
     /// Returns the chain of the entries.
@@ -322,13 +266,6 @@ impl DecodedSegment {
         }
     }
 
-    /// Returns about how many bytes the entry at `index` has uncompressed, whatever segment it is in.
-    #[inline]
-    pub fn estimate_entry_length(&self, index: usize) -> usize {
-        let row = &self.rows[index];
-        32 + row.payload.len() + 64 * (row.citations.len() + usize::from(row.subject_count))
-    }
-
     /// Returns the header of the entry at `index`.
     #[inline]
     pub fn get_header(&self, index: usize) -> &Header {
@@ -357,9 +294,9 @@ impl DecodedSegment {
         &self.subjects
     }
 
-    /// Returns the total size of the decoded payloads.
-    pub fn get_payload_length(&self) -> usize {
-        self.payload_bytes.len()
+    /// Returns the concatenation of the decoded payloads.
+    pub fn get_payloads(&self) -> &[u8] {
+        &self.payload_bytes
     }
 
     /// Whether any payload is redacted.

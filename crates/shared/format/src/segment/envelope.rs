@@ -121,6 +121,11 @@ impl Segment {
         self.header_section.raw_length + self.payload_section.raw_length
     }
 
+    /// Replaces the contents of `output` with the concatenation of the payloads.
+    pub fn decompress_payloads(&self, output: &mut Vec<u8>) -> Result<(), FormatError> {
+        self.payload_section.decompress(&self.bytes, "payload section", output)
+    }
+
     /// Returns the seal of the last entry, if it has one.
     pub fn get_final_seal(&self) -> Option<&Seal> {
         self.seals.last().filter(|seal| seal.body.sequence == self.sequences.last)
