@@ -7,7 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, IntoResponseParts, Response};
 use cbb_api::access::Permission;
 use cbb_api::parts::{FRAMES_MEDIA_TYPE, QueryPlanRequest, decode_request};
-use cbb_api::query::{ExportRequest, QueryRequest};
+use cbb_api::query::ExportRequest;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
