@@ -5,8 +5,7 @@ import csv
 import json
 import os
 import re
-import time
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +15,7 @@ from conftest import Fleet, run_command, wait_until
 from mcap.reader import make_reader
 from mcap.records import Channel, Message, Schema
 from rosbags.highlevel import AnyReader
+from rosbags.typesys import Stores, get_types_from_msg, get_typestore
 
 import cbb
 
@@ -116,7 +116,7 @@ def test_duckdb_reads_parquet(fleet: Fleet, answer: dict[str, Any]) -> None:
 
 
 def test_mcap_log_time_gives_the_causal_order(fleet: Fleet, answer: dict[str, Any]) -> None:
-    path = export_file(fleet, "mcap")
+    path = export_file(fleet, "mcap-raw")
     messages = read_mcap(path)
     assert [message.data for _, _, message in messages] == list_payloads(answer)
     assert len({message.log_time for _, _, message in messages}) == len(messages)
@@ -154,7 +154,7 @@ def test_trace_has_a_forward_flow_per_citation(fleet: Fleet, answer: dict[str, A
 
 
 def test_bundle_gives_the_same_events(fleet: Fleet, answer: dict[str, Any]) -> None:
-    messages = read_mcap(export_from_bundle(fleet, "mcap"))
+    messages = read_mcap(export_from_bundle(fleet, "mcap-raw"))
     assert [message.data for _, _, message in messages] == list_payloads(answer)
 
     path = export_from_bundle(fleet, "mcap", "--redact-type=reversing")
@@ -173,7 +173,8 @@ def test_empty_answer_gives_valid_files(fleet: Fleet) -> None:
     csv_path, parquet_path, mcap_path, trace_path = (export_file(fleet, name) for name in FORMATS)
     assert len(csv_path.read_text().splitlines()) == 1
     assert duckdb.execute("SELECT hash FROM read_parquet(?)", [str(parquet_path)]).fetchall() == []
-    assert read_mcap(mcap_path) == []
+    with AnyReader([mcap_path]) as reader:
+        assert reader.message_count == 0
     assert json.loads(trace_path.read_text())["metadata"]["cbb.coverage"]["incomplete"]
 
 
@@ -181,10 +182,14 @@ def test_mcap_uses_the_schema_in_force_also_from_before_the_window(fleet: Fleet)
     names = {"message_encoding": "cdr", "name": "Speed", "encoding": "ros2msg"}
     with cbb.Recorder.open(fleet.enroll_robot("cart")) as cart:
         cart.record_schema("/speed", **names, data=b"float32 value")
-        for _ in range(20):
-            time.sleep(0.1)
+        # The schema must be in an earlier segment, and outside the window's margin.
+        fleet.start = datetime.now(UTC) + timedelta(seconds=2)
+
+        def record_before_window() -> bool:
             cart.record("idle")
-        fleet.start = datetime.now(UTC)
+            return datetime.now(UTC) >= fleet.start
+
+        wait_until("the window starts", record_before_window)
         cart.record("/speed", b"old")
         cart.record_schema("/speed", **names, data=b"float64 value")
         cart.record("/speed", b"new")
@@ -217,8 +222,34 @@ def test_recording_returns_with_its_payloads_and_schemas(fleet: Fleet, name: str
     robot_directory = fleet.enroll_robot("robot")
     run_command("cbb", "robot", "replay", original, "--robot-dir", robot_directory, "--speed=0")
     expected = list_recorded_messages(original)
-    assert list_recorded_messages(export_file(fleet, "mcap")) == expected
-    assert list_recorded_messages(export_from_bundle(fleet, "mcap")) == expected
+    assert list_recorded_messages(export_file(fleet, "mcap-raw")) == expected
+    assert list_recorded_messages(export_from_bundle(fleet, "mcap-raw")) == expected
+
+    # The reference is the conversion of `rosbags`, which has its own parser.
+    source_types = get_typestore(Stores.EMPTY)
+    header_type = "std_msgs/msg/Header"
+    source_types.register({header_type: get_typestore(Stores.LATEST).fielddefs[header_type]})
+    with AnyReader([export_file(fleet, "mcap")]) as reader:
+        pairs = zip(reader.messages(), read_mcap(original), strict=True)
+        for (connection, _, data), (schema, channel, message) in pairs:
+            assert schema is not None and connection.topic == "/" + channel.topic.lstrip("/")
+            reader.deserialize(data, connection.msgtype)
+            if channel.message_encoding == "cdr":
+                assert data == message.data
+                continue
+            if connection.msgtype not in source_types.types:
+                types = get_types_from_msg(schema.data.decode(), schema.name)
+                source_types.register({name: types[name] for name in types.keys() - {header_type}})
+            assert data == source_types.ros1_to_cdr(message.data, connection.msgtype)
+
+
+def test_mcap_without_ros_messages_opens_in_rosbags(fleet: Fleet, answer: dict[str, Any]) -> None:
+    with AnyReader([export_file(fleet, "mcap")]) as reader:
+        messages: list[Any] = [
+            reader.deserialize(data, c.msgtype) for c, _, data in reader.messages()
+        ]
+    payloads = [m.data.encode() if isinstance(m.data, str) else bytes(m.data) for m in messages]
+    assert payloads == list_payloads(answer)
 
 
 def test_mcap_with_ros2_messages_opens_in_rosbags(fleet: Fleet) -> None:

@@ -17,6 +17,7 @@ const FILE_FORMATS = [
   ["csv", "CSV", "csv"],
   ["parquet", "Parquet", "parquet"],
   ["mcap", "MCAP", "mcap"],
+  ["mcap-raw", "Raw MCAP", "raw.mcap"],
   ["perfetto", "Perfetto", "trace.json"],
 ];
 

@@ -6,12 +6,13 @@ mod encoder;
 mod mcap_file;
 mod parquet_file;
 mod perfetto_file;
+mod ros1_message;
 mod ros2_profile;
 mod table;
 
 pub use csv_file::{CsvEncoder, escape_formulas};
 pub use encoder::{ExportError, FileEncoder, split_into_parts};
-pub use mcap_file::McapEncoder;
+pub use mcap_file::{McapEncoder, RawMcapEncoder};
 pub use parquet_file::ParquetEncoder;
 pub use perfetto_file::PerfettoEncoder;
 pub use table::build_event_batches;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::sync::Arc;
 
 use cbb_evidence::{Answer, Event};
 use cbb_format::{ChainId, ChannelSchema, OriginalTimes, SchemaDefinition};
@@ -11,21 +12,51 @@ use mcap::write::NoSeek;
 
 use crate::causal_time::assign_causal_times;
 use crate::encoder::{COVERAGE_KEY, SharedBuffer, encode_coverage};
+use crate::ros1_message::Ros1Converter;
 use crate::ros2_profile::{TopicNames, Wrapper, is_ros2_channel};
 use crate::{ExportError, FileEncoder};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
+/// Writes the `ros2` profile, in which every payload is CDR.
+pub type McapEncoder = Encoder<true>;
+/// Writes every payload, schema and type as recorded.
+pub type RawMcapEncoder = Encoder<false>;
+
 /// Writes indexed MCAP. A metadata record has the coverage.
 #[derive(Default)]
-pub struct McapEncoder {
+pub struct Encoder<const IS_ROS2: bool> {
     /// One element per listed event.
     log_times: SpillVec<u64>,
     /// The schema entries by chain, described event type and sequence number.
-    schemas: HashMap<ChainId, HashMap<String, BTreeMap<u64, Option<ChannelSchema>>>>,
+    schemas: HashMap<ChainId, HashMap<String, BTreeMap<u64, Option<Arc<SchemaEntry>>>>>,
     has_several_robots: bool,
-    /// Whether any event is a ROS 2 message. The whole file then follows the `ros2` profile.
-    is_ros2: bool,
+}
+
+/// A recorded schema in the form that the file has.
+struct SchemaEntry {
+    channel: ChannelSchema,
+    converter: Option<Ros1Converter>,
+}
+
+impl SchemaEntry {
+    /// Returns `None` if the payloads of `channel` have no ROS 2 form.
+    fn convert_to_ros2(channel: ChannelSchema) -> Option<Self> {
+        if is_ros2_channel(&channel) {
+            return Some(Self { channel, converter: None });
+        }
+        let (converter, channel) = Ros1Converter::parse_channel(&channel)?;
+        Some(Self { channel, converter: Some(converter) })
+    }
+
+    /// Appends the message to `output`, unless `payload` cannot be converted.
+    fn write_message(&self, payload: &[u8], output: &mut Vec<u8>) -> bool {
+        let Some(converter) = &self.converter else {
+            output.extend_from_slice(payload);
+            return true;
+        };
+        converter.write_message(payload, output)
+    }
 }
 
 /// The file that messages are appended to.
@@ -58,7 +89,7 @@ enum Encoding {
     Wrapped(Wrapper),
 }
 
-impl FileEncoder for McapEncoder {
+impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
     type Part = McapPart;
     type Writer = McapWriter;
     const PART_BYTES: usize = 2 << 20;
@@ -68,12 +99,10 @@ impl FileEncoder for McapEncoder {
         let has_several_robots = robots.next().is_some_and(|first| robots.any(|robot| robot != first));
         let mut encoder = Self { has_several_robots, log_times: assign_causal_times(answer, 1), ..Self::default() };
         encoder.load_schemas(answer)?;
-        let is_ros2_message = |event| encoder.find_schema(&event).is_some_and(|(_, schema)| is_ros2_channel(schema));
-        encoder.is_ros2 = !encoder.schemas.is_empty() && answer.events().any(is_ros2_message);
 
         let output = SharedBuffer::default();
         let mut file = mcap::WriteOptions::new()
-            .profile(if encoder.is_ros2 { "ros2" } else { "" })
+            .profile(if IS_ROS2 { "ros2" } else { "" })
             .library(concat!("cbb ", env!("CARGO_PKG_VERSION")))
             .disable_seeking(true)
             .chunk_size(Some(CHUNK_BYTES))
@@ -82,7 +111,7 @@ impl FileEncoder for McapEncoder {
             .create(NoSeek::new(output.clone()))?;
         let metadata = BTreeMap::from([("json".to_owned(), encode_coverage(answer))]);
         file.write_metadata(&Metadata { name: COVERAGE_KEY.into(), metadata })?;
-        let topic_names = encoder.is_ros2.then(TopicNames::default);
+        let topic_names = IS_ROS2.then(TopicNames::default);
         Ok((encoder, McapWriter { file, output, topic_names, redacted_count: 0 }))
     }
 
@@ -95,16 +124,24 @@ impl FileEncoder for McapEncoder {
                 part.redacted_count += 1;
                 continue;
             };
-            let schema = self.find_schema(&event).filter(|(_, schema)| !self.is_ros2 || is_ros2_channel(schema));
+            let (schema, start) = (self.find_schema(&event), part.payloads.len());
             let encoding = match schema {
-                Some((sequence, _)) => Encoding::Recorded(sequence),
-                None if self.is_ros2 => Encoding::Wrapped(Wrapper::select(payload)),
-                None if is_json_object(payload) => Encoding::Json,
-                None => Encoding::Opaque,
+                Some((sequence, schema)) if schema.write_message(payload, &mut part.payloads) => {
+                    Encoding::Recorded(sequence)
+                }
+                _ if IS_ROS2 => {
+                    let wrapper = Wrapper::select(payload);
+                    wrapper.write_message(payload, &mut part.payloads);
+                    Encoding::Wrapped(wrapper)
+                }
+                _ => {
+                    part.payloads.extend_from_slice(payload);
+                    if is_json_object(payload) { Encoding::Json } else { Encoding::Opaque }
+                }
             };
             let key = (event.id().track, event.event_type(), encoding, list_labels(&event).map(|(_, is_set)| is_set));
             let channel_index = *channel_indexes.entry(key).or_insert_with(|| {
-                part.channels.push(self.describe_channel(&event, encoding, schema.map(|(_, schema)| schema)));
+                part.channels.push(self.describe_channel(&event, encoding, schema.map(|(_, schema)| &schema.channel)));
                 part.channels.len() - 1
             });
             let original_times = event.source().and_then(|source| OriginalTimes::split_source(source).1);
@@ -114,11 +151,6 @@ impl FileEncoder for McapEncoder {
                 log_time: self.log_times[position],
                 publish_time: original_times.map_or(event.wall_time().max(0) as u64, |times| times.publish_time),
             };
-            let start = part.payloads.len();
-            match encoding {
-                Encoding::Wrapped(wrapper) => wrapper.write_message(payload, &mut part.payloads),
-                _ => part.payloads.extend_from_slice(payload),
-            }
             part.messages.push((channel_index, header, start..part.payloads.len()));
         }
         Ok(part)
@@ -157,25 +189,29 @@ impl FileEncoder for McapEncoder {
     }
 }
 
-impl McapEncoder {
+impl<const IS_ROS2: bool> Encoder<IS_ROS2> {
     fn load_schemas(&mut self, answer: &Answer) -> Result<(), ExportError> {
         let mut payloads = answer.payload_reader();
         for event in answer.loaded_events().filter(Event::is_retained) {
             if let Some(event_type) = event.event_type().strip_prefix(ChannelSchema::TYPE_PREFIX) {
                 // A malformed or redacted entry still ends the validity of the one before it.
                 let schema = payloads.read(&event)?.and_then(|payload| ChannelSchema::decode(payload).ok());
+                let schema = schema.and_then(|channel| match IS_ROS2 {
+                    true => SchemaEntry::convert_to_ros2(channel),
+                    false => Some(SchemaEntry { channel, converter: None }),
+                });
                 let versions = self.schemas.entry(event.chain()).or_default().entry(event_type.to_owned()).or_default();
-                versions.insert(event.sequence(), schema);
+                versions.insert(event.sequence(), schema.map(Arc::new));
             }
         }
         Ok(())
     }
 
     /// Returns the schema that is in force for `event`, with the sequence number of its entry.
-    fn find_schema(&self, event: &Event<'_>) -> Option<(u64, &ChannelSchema)> {
+    fn find_schema(&self, event: &Event<'_>) -> Option<(u64, &SchemaEntry)> {
         let versions = self.schemas.get(&event.chain())?.get(event.event_type())?;
         let (&sequence, schema) = versions.range(..event.sequence()).next_back()?;
-        Some((sequence, schema.as_ref()?))
+        Some((sequence, schema.as_deref()?))
     }
 
     fn describe_channel(

@@ -6,6 +6,8 @@ use cbb_format::{ChannelSchema, SchemaDefinition};
 
 /// Leaves space for a suffix within the limit of 247 bytes.
 const MAX_TOPIC_BYTES: usize = 240;
+/// Declares little-endian CDR.
+pub(crate) const CDR_HEADER: [u8; 4] = [0, 1, 0, 0];
 const BYTE_ARRAY_DEFINITION: &str = "\
 std_msgs/MultiArrayLayout layout
 uint8[] data
@@ -50,7 +52,7 @@ impl Wrapper {
     pub(crate) fn write_message(self, payload: &[u8], output: &mut Vec<u8>) {
         let (layout, terminator): (&[u8], &[u8]) = if self == Self::String { (&[], &[0]) } else { (&[0; 8], &[]) };
         let length = ((payload.len() + terminator.len()) as u32).to_le_bytes();
-        [&[0, 1, 0, 0], layout, &length, payload, terminator].iter().for_each(|part| output.extend_from_slice(part));
+        [&CDR_HEADER, layout, &length, payload, terminator].iter().for_each(|part| output.extend_from_slice(part));
     }
 }
 

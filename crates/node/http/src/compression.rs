@@ -20,7 +20,7 @@ pub(crate) fn compress_text(
     response: Response,
 ) -> Response {
     match format {
-        QueryFormat::Parquet | QueryFormat::Mcap => response,
+        QueryFormat::Parquet | QueryFormat::Mcap | QueryFormat::McapRaw => response,
         _ => compress_response(platform, request_headers, response),
     }
 }

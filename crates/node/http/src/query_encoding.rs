@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::http::HeaderName;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use cbb_api::query::QueryFormat;
-use cbb_convert::{CsvEncoder, McapEncoder, ParquetEncoder, PerfettoEncoder};
+use cbb_convert::{CsvEncoder, McapEncoder, ParquetEncoder, PerfettoEncoder, RawMcapEncoder};
 use cbb_evidence::{Answer, AnswerSummary};
 use cbb_platform::Platform;
 use cbb_query::{Body, JsonLayout, encode_file, encode_json};
@@ -22,6 +22,7 @@ where
         QueryFormat::Csv => encode_file::<CsvEncoder, A>,
         QueryFormat::Parquet => encode_file::<ParquetEncoder, A>,
         QueryFormat::Mcap => encode_file::<McapEncoder, A>,
+        QueryFormat::McapRaw => encode_file::<RawMcapEncoder, A>,
         QueryFormat::Perfetto => encode_file::<PerfettoEncoder, A>,
     };
     encode_summary_line((*answer).as_ref().get_summary(), summary_line).chain(encode(platform, answer)).boxed()
@@ -44,7 +45,7 @@ pub fn describe_encoding(
         _ if summary_line => ("application/octet-stream", "bin"),
         QueryFormat::Csv => ("text/csv; charset=utf-8", "csv"),
         QueryFormat::Parquet => ("application/vnd.apache.parquet", "parquet"),
-        QueryFormat::Mcap => ("application/octet-stream", "mcap"),
+        QueryFormat::Mcap | QueryFormat::McapRaw => ("application/octet-stream", "mcap"),
         QueryFormat::Perfetto => ("application/json", "trace.json"),
     };
     let suffix = if summary.incomplete.is_empty() { "" } else { "-incomplete" };

@@ -140,8 +140,11 @@ pub enum QueryFormat {
     Csv,
     /// Apache Parquet, with the coverage in its metadata.
     Parquet,
-    /// MCAP with the recorded schemas, and the coverage in a metadata record.
+    /// MCAP with the `ros2` profile, and the coverage in a metadata record.
     Mcap,
+    /// MCAP with every payload and schema as recorded.
+    #[serde(rename = "mcap-raw")]
+    McapRaw,
     /// A JSON trace for Perfetto, with citations as flows, and the coverage.
     Perfetto,
 }

@@ -61,8 +61,10 @@ enum Format {
     Csv,
     /// Apache Parquet, for DuckDB and pandas
     Parquet,
-    /// MCAP with the recorded schemas, for Foxglove and ROS tools
+    /// MCAP of ROS 2 messages, for rosbag2, rosbags and Foxglove
     Mcap,
+    /// MCAP with every payload and schema as recorded
+    McapRaw,
     /// A JSON trace with citations as flows, for Perfetto
     Perfetto,
 }
@@ -75,6 +77,7 @@ impl Format {
             Self::Csv => QueryFormat::Csv,
             Self::Parquet => QueryFormat::Parquet,
             Self::Mcap => QueryFormat::Mcap,
+            Self::McapRaw => QueryFormat::McapRaw,
             Self::Perfetto => QueryFormat::Perfetto,
         }
     }
@@ -89,7 +92,7 @@ pub struct EncodedResult {
 /// Runs the command.
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let mut destination = Destination::open(arguments.output.as_deref())?;
-    if matches!(arguments.format, Format::Parquet | Format::Mcap) && destination.is_terminal() {
+    if matches!(arguments.format, Format::Parquet | Format::Mcap | Format::McapRaw) && destination.is_terminal() {
         return Err(BadInput::new("this format is binary; give --output FILE, or redirect standard output").into());
     }
     let progress = destination.start_progress("gathering evidence");
@@ -129,7 +132,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
 
     let note = match arguments.format {
         Format::Json => copy_chunks(chunks, &mut destination).await.map(|()| String::new())?,
-        Format::Jsonl | Format::Csv | Format::Parquet | Format::Mcap | Format::Perfetto => {
+        Format::Jsonl | Format::Csv | Format::Parquet | Format::Mcap | Format::McapRaw | Format::Perfetto => {
             let (summary, rest) = read_summary(&mut chunks).await?;
             destination.write_bytes(&rest)?;
             copy_chunks(chunks, &mut destination).await?;
