@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use axum::extract::Request;
 use axum::http::{Method, StatusCode};
@@ -71,7 +70,7 @@ impl FaultyProxy {
         match fault {
             Some(Fault::Outage) => return Some(StatusCode::SERVICE_UNAVAILABLE.into_response()),
             Some(Fault::StalledRead) if is_read && self.read_count.fetch_add(1, Ordering::Relaxed) == 0 => {
-                tokio::time::sleep(Duration::from_secs(3600)).await;
+                std::future::pending::<()>().await;
             }
             Some(Fault::UnknownVersions) if url.contains("versionId=") => {
                 return Some(StatusCode::BAD_REQUEST.into_response());
