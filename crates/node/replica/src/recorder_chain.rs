@@ -94,18 +94,7 @@ impl Context {
             head = Some(Token::new(chain, &header, hash));
         }
         let head = head.expect("events is not empty");
-        let seal = SealBody {
-            chain: head.chain,
-            sequence: head.sequence,
-            hash: head.hash,
-            boot: 0,
-            monotonic_time: 0,
-            time_estimate: None,
-            zone: "".into(),
-            zone_since_sequence: 0,
-            zone_since_monotonic_time: 0,
-            bounds: None,
-        };
+        let seal = SealBody::new(head.chain, head.sequence, head.hash);
         builder.push_seal(&seal.sign(&self.key));
         let segment = Segment::parse(builder.finish(Compression::default()))?;
         let mut decoded = DecodedSegment::default();

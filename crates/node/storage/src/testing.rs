@@ -194,16 +194,10 @@ impl TestChain {
         }
         let (head, time) = (&self.entries[last as usize], self.get_time(last));
         let seal = SealBody {
-            chain,
-            sequence: last,
-            hash: head.hash,
-            boot: 0,
             monotonic_time: head.header.monotonic_time,
             time_estimate: Some(TimeInterval { earliest: time, latest: time }),
             zone: ZONE.into(),
-            zone_since_sequence: 0,
-            zone_since_monotonic_time: 0,
-            bounds: None,
+            ..SealBody::new(chain, last, head.hash)
         };
         builder.push_seal(&seal.sign(&self.key));
         let segment = Segment::parse(builder.finish(Compression::default())).expect("it is valid");

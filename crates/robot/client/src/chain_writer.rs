@@ -145,18 +145,7 @@ impl ChainWriter {
 
     /// Starts a chain with `genesis`, whose public key is that of `key`.
     pub fn start_chain(platform: &Platform, key: SigningKey, genesis: Genesis, spool_limit_bytes: u64) -> Self {
-        let head = SealBody {
-            chain: ChainId::ZERO,
-            sequence: 0,
-            hash: Hash::ZERO,
-            boot: 0,
-            monotonic_time: 0,
-            time_estimate: None,
-            zone: "".into(),
-            zone_since_sequence: 0,
-            zone_since_monotonic_time: 0,
-            bounds: None,
-        };
+        let head = SealBody::new(ChainId::ZERO, 0, Hash::ZERO);
         let mut writer = Self::new(platform, key, head, spool_limit_bytes);
         writer.append_system_event(&SystemEvent::Genesis(genesis));
         writer

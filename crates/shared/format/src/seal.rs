@@ -88,6 +88,22 @@ pub struct SealBody {
 }
 
 impl SealBody {
+    /// Returns a statement about a head in boot 0, without a time or a location.
+    pub fn new(chain: ChainId, sequence: u64, hash: Hash) -> Self {
+        Self {
+            chain,
+            sequence,
+            hash,
+            boot: 0,
+            monotonic_time: 0,
+            time_estimate: None,
+            zone: Name::default(),
+            zone_since_sequence: 0,
+            zone_since_monotonic_time: 0,
+            bounds: None,
+        }
+    }
+
     /// Signs the statement.
     pub fn sign(self, key: &SigningKey) -> Seal {
         let mut seal = Seal { body: self, key_id: key.get_key_id(), signature: Signature::ZERO };

@@ -121,16 +121,9 @@ fn build_records(events: &[Event]) -> anyhow::Result<Vec<StoredRecord>> {
             builder.push_entry(&entry);
         }
         let seal = SealBody {
-            chain,
-            sequence: header.sequence,
-            hash,
             boot: header.boot,
             monotonic_time: header.monotonic_time,
-            time_estimate: None,
-            zone: "".into(),
-            zone_since_sequence: 0,
-            zone_since_monotonic_time: 0,
-            bounds: None,
+            ..SealBody::new(chain, header.sequence, hash)
         };
         builder.push_seal(&seal.sign(&key));
         let segment = Segment::parse(builder.finish(Compression::default()))?;

@@ -113,16 +113,11 @@ fn build_segment(payloads: &[Vec<u8>], key: &SigningKey, rng: &mut SmallRng) -> 
         builder.push_entry(&entry);
     }
     let seal = SealBody {
-        chain,
-        sequence: header.sequence,
-        hash,
         boot: header.boot,
         monotonic_time: header.monotonic_time,
-        time_estimate: None,
         zone: "aisle-12".into(),
-        zone_since_sequence: 0,
-        zone_since_monotonic_time: 0,
         bounds: cbb_format::BoundingBox::union(Some(Pose::default().into()), Some(pose.into())),
+        ..SealBody::new(chain, header.sequence, hash)
     };
     builder.push_seal(&seal.sign(key));
     builder.finish(if payloads.len() > LIVE_ENTRY_COUNT { Compression::Thorough } else { Compression::Fast })

@@ -82,18 +82,7 @@ impl Robot {
         let key = derive_key(name);
         let public_key = key.get_public_key();
         let placements = vec![Placement { site: SITE.to_owned(), from: time, to: None }];
-        let head = SealBody {
-            chain: ChainId::ZERO,
-            sequence: 0,
-            hash: Hash::ZERO,
-            boot: 0,
-            monotonic_time: 0,
-            time_estimate: None,
-            zone: Name::default(),
-            zone_since_sequence: 0,
-            zone_since_monotonic_time: 0,
-            bounds: None,
-        };
+        let head = SealBody::new(ChainId::ZERO, 0, Hash::ZERO);
         let mut robot = Self {
             record: RobotRecord { name: name.to_owned(), placements, keys: vec![public_key], ..RobotRecord::default() },
             segments: Vec::new(),
