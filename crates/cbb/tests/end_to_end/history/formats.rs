@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use super::*;
 use crate::harness::Workspace;
 use crate::investigation::stitching::wait_for_pending;
+use crate::operations::backup::{destroy_node, restore_cluster};
 use crate::robot_session::enroll_robot;
 
 const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -60,6 +61,7 @@ async fn write_fixture() {
     for robot in ["cart", "door"] {
         enroll_robot(&cluster, robot).await;
     }
+    cluster.run("robot locate door --zone dock-7 --at 12.5,40").await.assert_success();
     let start = Timestamp::now();
     let create_event = |event_type: &str, index: u32| json!({"type": event_type, "zone": "dock-7", "payload": format!("{:064}", index * 7919)});
     // Tombstones, records without their expired payloads, and whole cold blocks.
@@ -85,8 +87,15 @@ async fn write_fixture() {
     wait_until_logged(&cluster, &selection).await;
     cluster.run("backup --output backup").await.assert_success();
     let events = list_recorded_fields(&run_query(&cluster, &selection).await);
-    let expected =
-        json!({"time": Timestamp::now(), "selection": selection, "events": events, "spooled": spooled["hash"]});
+    // Until the machine restarts, its boot clock dates the spooled event by the nodes' shifted clocks.
+    let spooled_selection = "--site plant --from 2020-01-01T00:00:00Z --to 2120-01-01T00:00:00Z";
+    let expected = json!({
+        "time": Timestamp::now(),
+        "selection": selection,
+        "events": events,
+        "spooled": spooled["hash"],
+        "spooled_selection": spooled_selection,
+    });
     std::fs::write(cluster.get_path("expected.json"), format!("{expected}\n")).unwrap();
     for index in 0..3 {
         cluster.nodes.kill_node(index).await.unwrap();
@@ -125,8 +134,20 @@ async fn check_fixture(directory: &Path) {
     wait_for_pending(&cluster, 1).await;
     record_with(&cluster, "door", "", &[]).await;
     wait_for_pending(&cluster, 0).await;
-    let answer = run_query(&cluster, &format!("{selection} --robot door")).await;
-    assert_eq!(answer["events"][0]["hash"], expected["spooled"]);
+    let spooled_selection = expected["spooled_selection"].as_str().unwrap_or(selection);
+    let answer = run_query(&cluster, &format!("{spooled_selection} --robot door")).await;
+    assert_eq!(answer["events"][0]["hash"], expected["spooled"], "{}", directory.display());
+
+    // The backup's own control state, on empty disks.
+    archive_everything(&cluster).await;
+    for index in 0..3 {
+        destroy_node(&cluster, index).await;
+    }
+    restore_cluster(&cluster).await;
+    let mut answer = run_query(&cluster, &format!("{selection} --robot cart")).await;
+    answer["events"].as_array_mut().unwrap().retain(|event| event["hash"] != expected["spooled"]);
+    assert_eq!(list_recorded_fields(&answer), expected["events"]);
+    assert!(cluster.run("hold list").await.assert_success().stdout.contains("claim"));
 }
 
 #[tokio::test]
