@@ -13,7 +13,12 @@ from promise_check.faults.schedule import FAULTS, list_fault_kinds
 from promise_check.history.file import read_history
 from promise_check.model.history import History
 from promise_check.report import print_report
-from promise_check.run import HISTORY_FILE_NAME, RunSettings, record_history
+from promise_check.run import (
+    HISTORY_FILE_NAME,
+    RunSettings,
+    record_external_history,
+    record_history,
+)
 from promise_check.system.network import UNSHARE_COMMAND
 
 
@@ -36,6 +41,15 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="use small memory budgets and shards, and replace a dead node after 5 s",
     )
+    run.add_argument(
+        "--cluster",
+        type=Path,
+        metavar="CLIENT_TOML",
+        help="use this running cluster as its administrator, and inject no node faults",
+    )
+    run.add_argument(
+        "--witness-host", default="127.0.0.1", help="this machine's address, for --cluster"
+    )
     run.add_argument("--keep", action="store_true", help="keep the directory of a run that passes")
     check = commands.add_parser("check", help="check the history in a kept directory")
     check.add_argument("directory", type=Path)
@@ -46,7 +60,12 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument(
             "--examples", type=int, default=3, help="violations to print for each checker"
         )
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if getattr(arguments, "cluster", None) and (
+        arguments.faults or arguments.archive or arguments.retention or arguments.small_limits
+    ):
+        parser.error("--cluster excludes --faults, --archive, --retention and --small-limits")
+    return arguments
 
 
 def check_directory(directory: Path, arguments: argparse.Namespace) -> int:
@@ -60,28 +79,30 @@ def main() -> int:
     arguments = parse_arguments()
     if arguments.command == "check":
         return check_directory(arguments.directory, arguments)
-    if "PROMISE_CHECK_UNSHARED" not in os.environ:
+    if arguments.cluster is None and "PROMISE_CHECK_UNSHARED" not in os.environ:
         os.environ["PROMISE_CHECK_UNSHARED"] = "1"
         os.execvp("unshare", [*UNSHARE_COMMAND, sys.executable, *sys.orig_argv[1:]])
     directory = Path(tempfile.mkdtemp(prefix=f"promise-check-{arguments.seed}-"))
     print(f"command: python -m promise_check {shlex.join(sys.argv[1:])}")
     print(f"directory: {directory}", flush=True)
-    record_history(
-        RunSettings(
-            binary=arguments.binary.resolve(),
-            output_directory=directory,
-            seed=arguments.seed,
-            node_count=arguments.nodes,
-            robot_count=arguments.robots,
-            events_per_second=arguments.rate,
-            duration_seconds=arguments.duration,
-            faults=arguments.faults or list_fault_kinds(has_archive=arguments.archive),
-            has_archive=arguments.archive,
-            has_key_rotation=arguments.key_rotation,
-            has_retention=arguments.retention,
-            has_small_limits=arguments.small_limits,
-        )
+    settings = RunSettings(
+        binary=arguments.binary.resolve(),
+        output_directory=directory,
+        seed=arguments.seed,
+        node_count=arguments.nodes,
+        robot_count=arguments.robots,
+        events_per_second=arguments.rate,
+        duration_seconds=arguments.duration,
+        faults=arguments.faults or list_fault_kinds(has_archive=arguments.archive),
+        has_archive=arguments.archive,
+        has_key_rotation=arguments.key_rotation,
+        has_retention=arguments.retention,
+        has_small_limits=arguments.small_limits,
     )
+    if arguments.cluster is None:
+        record_history(settings)
+    else:
+        record_external_history(settings, arguments.cluster, arguments.witness_host)
     status = check_directory(directory, arguments)
     if status == 0 and not arguments.keep:
         shutil.rmtree(directory)

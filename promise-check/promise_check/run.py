@@ -1,7 +1,7 @@
-"""One run: start a cluster, record a history under faults, and read the final state."""
+"""One run: start or join a cluster, record a history under faults, and read the final state."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from io import BytesIO
@@ -11,10 +11,11 @@ from promise_check.faults.robots import HONEST_SCENARIOS, KEY_ROTATION_SCENARIOS
 from promise_check.faults.schedule import inject_faults
 from promise_check.faults.total_loss import destroy_every_copy, read_from_archive, restore_cluster
 from promise_check.history.file import HistoryWriter
-from promise_check.history.records import AccessAttempt, Record, Selection
+from promise_check.history.records import AccessAttempt, Selection
 from promise_check.system import network
 from promise_check.system.archive import Archive
 from promise_check.system.cluster import SMALL_LIMITS, Cluster
+from promise_check.system.cluster_client import ClusterClient
 from promise_check.system.context import Context, ProcedureError
 from promise_check.system.shim import build_shim
 from promise_check.system.witness import Witness
@@ -48,6 +49,17 @@ class RunSettings:
     has_small_limits: bool
 
 
+@dataclass(frozen=True)
+class _Workload:
+    """The clients that remain for the final reads."""
+
+    started: int
+    witness: Witness
+    fleet: Fleet
+    final_user: User
+    exporter: Exporter
+
+
 def record_history(settings: RunSettings) -> None:
     """Write the history into `output_directory`. The caller provides private namespaces."""
     directory = settings.output_directory
@@ -65,6 +77,26 @@ def record_history(settings: RunSettings) -> None:
                     context.record_failure(f"{node.name} logged a panic: {line[:600]}")
 
 
+def record_external_history(settings: RunSettings, config_file: Path, witness_host: str) -> None:
+    """Record on the running cluster of `config_file`, whose faults someone else injects."""
+    directory = settings.output_directory
+    with (directory / HISTORY_FILE_NAME).open("wb") as file:
+        history = HistoryWriter(file)
+        context = Context(settings.binary, build_shim(directory), directory, settings.seed, history)
+        cluster = ClusterClient(context, config_file, directory / "initial-trust-root.json")
+        cluster.trust_root.write_text(cluster.run_as_administrator("trust-root"))
+
+        def wait_for_faults(_: Fleet) -> None:
+            context.stop_requested.wait(settings.duration_seconds)
+
+        def run_workload() -> None:
+            workload = _run_clients(context, cluster, settings, witness_host, wait_for_faults)
+            _read_final_answers(context, workload)
+            _read_final_reports(context, workload)
+
+        _run_client(context, run_workload)
+
+
 def _run_client(context: Context, client: Client) -> None:
     """Run `client`. When it ends, for whatever reason, all other clients stop."""
     try:
@@ -75,8 +107,59 @@ def _run_client(context: Context, client: Client) -> None:
         context.stop_requested.set()
 
 
-def _run_workload(context: Context, cluster: Cluster, settings: RunSettings) -> None:
+def _run_clients(
+    context: Context,
+    cluster: ClusterClient,
+    settings: RunSettings,
+    witness_host: str,
+    run_faults: Callable[[Fleet], None],
+) -> _Workload:
+    """Run robots and users until `run_faults` returns, and wait for the cluster's recovery."""
     started = time.time_ns()
+    map_file = context.directory / "map.geojson"
+    map_file.write_text(format_site_map())
+    for site in SITES:
+        cluster.run_as_administrator("site", "create", site, "--map", map_file)
+    witness = Witness(context, cluster, witness_host)
+    fleet = Fleet(settings.events_per_second)
+    final_user = User(context, cluster, "final", "administrator")
+    exporter = Exporter(context, User(context, cluster, "export", "investigator"))
+    scenarios = HONEST_SCENARIOS + (KEY_ROTATION_SCENARIOS if settings.has_key_rotation else ())
+    clients = create_robot_clients(context, cluster, fleet, settings.robot_count, scenarios)
+    clients += create_user_clients(context, cluster, fleet, exporter)
+    cluster.wait_until_recovered()
+
+    def run_faults_once_recording() -> None:
+        fleet.wait_for_acknowledgements()
+        run_faults(fleet)
+
+    clients.append(run_faults_once_recording)
+    with ThreadPoolExecutor(len(clients)) as executor:
+        list(executor.map(lambda client: _run_client(context, client), clients))
+
+    time.sleep(FINAL_READ_DELAY_SECONDS)
+    cluster.wait_until_recovered()
+    return _Workload(started, witness, fleet, final_user, exporter)
+
+
+def _read_final_answers(context: Context, workload: _Workload) -> list[Selection]:
+    selections = [Selection(site, workload.started, time.time_ns()) for site in SITES]
+    for selection in selections:
+        context.history.append(run_query(workload.final_user, selection, is_final=True))
+        for record in workload.exporter.export_selection(selection, workload.witness.trust_root):
+            context.history.append(record)
+    return selections
+
+
+def _read_final_reports(context: Context, workload: _Workload) -> None:
+    user = workload.final_user
+    for record in read_findings(user, is_final=True):
+        context.history.append(record)
+    context.history.append(read_audit_log(user))
+    workload.witness.stop_and_report()
+
+
+def _run_workload(context: Context, cluster: Cluster, settings: RunSettings) -> None:
     cluster.wait_until_recovered()
     while len(cluster.nodes) < settings.node_count:
         cluster.add_node()
@@ -89,41 +172,19 @@ def _run_workload(context: Context, cluster: Cluster, settings: RunSettings) -> 
     backup = context.directory / "fleet.cbb-backup"
     if settings.has_archive:
         cluster.run_as_administrator("backup", f"--output={backup}")
-    map_file = context.directory / "map.geojson"
-    map_file.write_text(format_site_map())
-    for site in SITES:
-        cluster.run_as_administrator("site", "create", site, "--map", map_file)
-    witness = Witness(context, cluster)
-    fleet = Fleet(settings.events_per_second)
-    final_user = User(context, cluster, "final", "administrator")
-    exporter = Exporter(context, User(context, cluster, "export", "investigator"))
-    scenarios = HONEST_SCENARIOS + (KEY_ROTATION_SCENARIOS if settings.has_key_rotation else ())
-    clients = create_robot_clients(context, cluster, fleet, settings.robot_count, scenarios)
-    clients += create_user_clients(context, cluster, fleet, exporter)
-    cluster.wait_until_recovered()
 
-    def run_faults() -> None:
-        fleet.wait_for_acknowledgements()
+    def run_faults(fleet: Fleet) -> None:
         inject_faults(context, cluster, fleet, settings.faults, settings.duration_seconds)
 
-    clients.append(run_faults)
-    with ThreadPoolExecutor(len(clients)) as executor:
-        list(executor.map(lambda client: _run_client(context, client), clients))
-
-    time.sleep(FINAL_READ_DELAY_SECONDS)
-    cluster.wait_until_recovered()
-    records: list[Record] = []
-    selections = [Selection(site, started, time.time_ns()) for site in SITES]
-    for selection in selections:
-        records.append(run_query(final_user, selection, is_final=True))
-        records += exporter.export_selection(selection, witness.trust_root)
-    retention = RetentionScenario(context, cluster, fleet, final_user, exporter)
+    witness_host = network.get_address(network.CLIENT_HOST)
+    workload = _run_clients(context, cluster, settings, witness_host, run_faults)
+    final_user = workload.final_user
+    selections = _read_final_answers(context, workload)
+    retention = RetentionScenario(context, cluster, workload.fleet, final_user, workload.exporter)
     if settings.has_retention:
-        records += retention.create_holds(witness.trust_root)
-    records += [*read_findings(final_user, is_final=True), read_audit_log(final_user)]
-    for record in records:
-        context.history.append(record)
-    witness.stop_and_report()
+        for record in retention.create_holds(workload.witness.trust_root):
+            context.history.append(record)
+    _read_final_reports(context, workload)
     if settings.has_archive:
         revoked_user = create_revoked_user(context, cluster, "revoked-before-restore")
         for read in read_from_archive(cluster, final_user, selections):

@@ -3,16 +3,15 @@
 import subprocess
 
 from promise_check.history.records import WitnessReport
-from promise_check.system import network
-from promise_check.system.cluster import Cluster
+from promise_check.system.cluster_client import ClusterClient
 from promise_check.system.context import Context
 
 
 class Witness:
-    def __init__(self, context: Context, cluster: Cluster) -> None:
+    def __init__(self, context: Context, cluster: ClusterClient, host: str) -> None:
         self._context = context
         self._data_option = f"--data-dir={context.directory / 'witness'}"
-        address = f"{network.get_address(network.CLIENT_HOST)}:7480"
+        address = f"{host}:7480"
         key = context.run_until_success("witness", "init", "witness.example", self._data_option)
         options = [self._data_option, f"--trust-root={cluster.trust_root}", f"--listen={address}"]
         with (context.directory / "witness.log").open("wb") as log:

@@ -7,7 +7,7 @@ from promise_check.history.answers import AuditLog, EventList, ListedEvent, pars
 from promise_check.history.bundle_file import read_bundle_contents
 from promise_check.history.records import AccessAttempt, AuditRead, Record, Selection, Verification
 from promise_check.history.times import SECOND
-from promise_check.system.cluster import Cluster
+from promise_check.system.cluster_client import ClusterClient
 from promise_check.system.context import Context
 from promise_check.workload.fleet import SITES, Fleet
 from promise_check.workload.selections import format_selection
@@ -20,7 +20,7 @@ MAX_AUDIT_ENTRIES = 100_000
 class _Requester:
     """Sends requests, and records the payloads that their responses disclose."""
 
-    def __init__(self, context: Context, cluster: Cluster, name: str) -> None:
+    def __init__(self, context: Context, cluster: ClusterClient, name: str) -> None:
         self._context = context
         self._trust_root = cluster.trust_root
         self._random = context.create_random(name)
@@ -52,7 +52,7 @@ class _Requester:
 
 
 class AccessClient(_Requester):
-    def __init__(self, context: Context, cluster: Cluster) -> None:
+    def __init__(self, context: Context, cluster: ClusterClient) -> None:
         super().__init__(context, cluster, "access")
         self._users = [
             User(context, cluster, f"{role}-{scope or 'all'}", role, scope)
@@ -88,7 +88,7 @@ class AccessClient(_Requester):
 class ScopedReader(_Requester):
     """Investigators of one site each, who ask about robots that moved to or from it."""
 
-    def __init__(self, context: Context, cluster: Cluster) -> None:
+    def __init__(self, context: Context, cluster: ClusterClient) -> None:
         super().__init__(context, cluster, "scoped")
         self._users = {
             site: User(context, cluster, f"scoped-{site}", "investigator", site) for site in SITES
@@ -107,7 +107,7 @@ class ScopedReader(_Requester):
         return self._attempt_action(fleet, self._users[site], action, site, actions[action])
 
 
-def create_revoked_user(context: Context, cluster: Cluster, name: str) -> User:
+def create_revoked_user(context: Context, cluster: ClusterClient, name: str) -> User:
     user = User(context, cluster, name, "administrator")
     user.role = "revoked"
     listing = json.loads(cluster.run_as_administrator("token", "list", "--format=json"))

@@ -6,7 +6,7 @@ from functools import partial
 from promise_check.faults.robots import ONE_TIME_SCENARIOS, Scenario
 from promise_check.faults.schedule import cycle_shuffled
 from promise_check.history.records import Record
-from promise_check.system.cluster import Cluster
+from promise_check.system.cluster_client import ClusterClient
 from promise_check.system.context import Context
 from promise_check.workload.access import AccessClient, ScopedReader
 from promise_check.workload.exporter import Exporter
@@ -23,7 +23,7 @@ REQUEST_INTERVAL_SECONDS = 0.3
 
 def create_robot_clients(
     context: Context,
-    cluster: Cluster,
+    cluster: ClusterClient,
     fleet: Fleet,
     robot_count: int,
     honest_scenarios: Sequence[Scenario],
@@ -48,7 +48,7 @@ def create_robot_clients(
 
 
 def create_user_clients(
-    context: Context, cluster: Cluster, fleet: Fleet, exporter: Exporter
+    context: Context, cluster: ClusterClient, fleet: Fleet, exporter: Exporter
 ) -> list[Client]:
     create_user = partial(User, context, cluster, role="investigator")
     requests: list[Request] = [
@@ -86,7 +86,7 @@ def _run_honest_robot(context: Context, robot: Robot, honest_scenarios: Sequence
 
 
 def _run_one_time_scenarios(
-    context: Context, cluster: Cluster, fleet: Fleet, client_index: int, site: str
+    context: Context, cluster: ClusterClient, fleet: Fleet, client_index: int, site: str
 ) -> None:
     random = context.create_random(f"defects-{client_index}")
     for index, run_scenario in enumerate(cycle_shuffled(ONE_TIME_SCENARIOS, random)):

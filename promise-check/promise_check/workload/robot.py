@@ -11,7 +11,7 @@ from promise_check.history.records import (
     RobotFaultKind,
     SiteChanged,
 )
-from promise_check.system.cluster import Cluster
+from promise_check.system.cluster_client import ClusterClient
 from promise_check.system.context import Context
 from promise_check.system.shim import Shim
 from promise_check.workload.agent import Agent
@@ -23,7 +23,7 @@ class Robot:
     def __init__(
         self,
         context: Context,
-        cluster: Cluster,
+        cluster: ClusterClient,
         fleet: Fleet,
         name: str,
         site: str,

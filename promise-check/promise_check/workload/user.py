@@ -4,13 +4,18 @@ from pathlib import Path
 
 from promise_check.history.answers import Document, parse_document
 from promise_check.history.records import Call
-from promise_check.system.cluster import Cluster
+from promise_check.system.cluster_client import ClusterClient
 from promise_check.system.context import Context
 
 
 class User:
     def __init__(
-        self, context: Context, cluster: Cluster, name: str, role: str, scope: str | None = None
+        self,
+        context: Context,
+        cluster: ClusterClient,
+        name: str,
+        role: str,
+        scope: str | None = None,
     ) -> None:
         self._context = context
         self._cluster = cluster
@@ -22,8 +27,8 @@ class User:
         self.token = cluster.run_as_administrator("token", "create", name, *options).strip()
 
     def run_command(self, *arguments: str | Path) -> tuple[Call, str]:
-        first_node = self._cluster.choose_node(self.random)
-        config_file = self._cluster.get_config_file(self.name, self.token, first_node)
+        first_endpoint = self.random.choice(self._cluster.list_endpoints())
+        config_file = self._cluster.get_config_file(self.name, self.token, first_endpoint)
         call, stdout = self._context.run_command(*arguments, "--config", config_file)
         # docs/api.md: a stream that fails after its status is an error, and may be repeated.
         if call.status == 1 and "was interrupted" in call.stderr:
