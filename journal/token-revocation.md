@@ -22,3 +22,8 @@ where the credential is checked again.
 
 A pause does not reproduce the fault reliably. The test gives a follower a full disk, with which it hears its leader and
 applies nothing for as long as the test likes.
+
+**A node that reaches no voter** accepted a revoked token for reads even if it could reach a node that knew better. Refusing all reads
+there was rejected, because a cut-off warehouse must keep answering. It now also asks the other nodes once the voters have been silent for
+100 ms, which costs nothing in a healthy cluster, and remembers what it learns. What remains is a group of nodes of which none has heard of
+the revocation; no protocol can tell that from a valid token.

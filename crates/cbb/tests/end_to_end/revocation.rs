@@ -81,6 +81,25 @@ async fn node_that_reaches_no_voter_answers_reads_and_gives_out_no_keys() {
 }
 
 #[tokio::test]
+async fn node_that_reaches_no_voter_learns_of_a_revocation_from_another_node_and_remembers_it() {
+    let cluster = TestCluster::start_in(crate::harness::Workspace::new(), 4, "").await;
+    let (token, id) = create_token(&cluster, 0).await;
+    cluster.nodes.kill_node(0).await.unwrap();
+    revoke_token(&cluster, 1, &id).await;
+    let version = get_control_version(&cluster, 1).await;
+    let has_applied = async || (get_control_version(&cluster, 3).await >= version).then_some(());
+    wait_until("the fourth node has the revocation", has_applied).await;
+    (1..3).for_each(|index| cluster.nodes.pause_node(index).unwrap());
+    cluster.nodes.start_node(0).await.unwrap();
+    let address = get_loopback_address(&cluster, 0);
+    wait_until("the node listens", async || TcpStream::connect(address).await.ok()).await;
+    let is_refused = async || send_request(address, Method::GET, "/v1/sites", &token, "").await.1.contains("revoked at");
+    wait_until("the node refuses the token", async || is_refused().await.then_some(())).await;
+    cluster.nodes.pause_node(3).unwrap();
+    assert!(is_refused().await);
+}
+
+#[tokio::test]
 async fn request_whose_body_follows_the_revocation_is_refused() {
     let cluster = TestCluster::start().await;
     let (token, id) = create_token(&cluster, 0).await;

@@ -32,12 +32,9 @@ fn get_credential(headers: &HeaderMap) -> Result<&str, HttpError> {
     }
 }
 
-/// Refuses `credential` if this node or a majority of the voters knows of its revocation.
+/// Refuses `credential` if this node or a peer that it reaches knows of its revocation.
 async fn check_revocation(state: &AppState, credential: Credential) -> Result<(), HttpError> {
-    let revocation = match credential.find_revocation(&state.node.control.get_state()) {
-        None => state.node.revocations.fetch_revocation(credential).await,
-        revocation => revocation,
-    };
+    let revocation = state.node.revocations.fetch_revocation(credential).await;
     revocation.map(build_refusal).map_or(Ok(()), Err)
 }
 

@@ -2,8 +2,9 @@
 //!
 //! A node cannot tell that its state is stale: after a pause it still believes in its leader. So a
 //! revocation is acknowledged only once a majority of the voters has applied it, and each request
-//! asks a majority. Neither step needs a leader.
+//! asks a majority. Neither step needs a leader. While no majority answers, it asks every other node too.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,10 +26,12 @@ const MAJORITY_TIMEOUT: Duration = Duration::from_secs(2);
 const OUTAGE_TIMEOUT: Duration = Duration::from_millis(200);
 const OUTAGE_PERIOD: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// After this long without a majority, the nodes that are not voters are asked too.
+const NON_VOTER_DELAY: Duration = Duration::from_millis(100);
 const LEADER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A credential that the control state can revoke.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Credential {
     /// The digest of a token.
     Token(Hash),
@@ -59,6 +62,8 @@ struct GetRevocation(Credential);
 #[derive(Serialize, Deserialize)]
 struct VoterAnswer {
     revocation: Option<String>,
+    /// Whether the node's own state has the revocation, so that a restart keeps it.
+    is_applied: bool,
     /// Until then the voter may have an old disk, so the lack of a revocation means nothing.
     has_caught_up: bool,
 }
@@ -77,6 +82,8 @@ pub struct RevocationCheck {
     leader_seen_at: Mutex<Instant>,
     /// When [`MAJORITY_TIMEOUT`] last expired, unless a majority has answered since.
     outage_seen_at: Mutex<Option<Instant>>,
+    /// The revocations that peers have reported, which hold even if those peers become unreachable.
+    reported: Mutex<BTreeMap<Credential, String>>,
 }
 
 impl RevocationCheck {
@@ -86,12 +93,14 @@ impl RevocationCheck {
             mesh: mesh.clone(),
             leader_seen_at: Instant::now().into(),
             outage_seen_at: Mutex::default(),
+            reported: Mutex::default(),
         });
         let weak_check = Arc::downgrade(&check);
         mesh.register(move |_, GetRevocation(credential)| {
             std::future::ready(weak_check.upgrade().map(|check| VoterAnswer {
                 has_caught_up: check.control.has_caught_up(),
-                revocation: credential.find_revocation(&check.control.get_state()),
+                is_applied: credential.find_revocation(&check.control.get_state()).is_some(),
+                revocation: check.find_known_revocation(credential),
             }))
         });
         tasks.spawn(check.clone().track_leader());
@@ -111,6 +120,21 @@ impl RevocationCheck {
     pub fn get_isolation_time(&self) -> Option<Duration> {
         let status = self.control.get_status();
         (status.leader.is_none() || status.stop_reason.is_some()).then(|| self.leader_seen_at.lock().elapsed())
+    }
+
+    fn find_known_revocation(&self, credential: Credential) -> Option<String> {
+        credential.find_revocation(&self.control.get_state()).or_else(|| self.reported.lock().get(&credential).cloned())
+    }
+
+    /// Returns the first revocation of `credential` that a node other than a voter reports. Without one, it never ends.
+    async fn ask_non_voters(&self, credential: Credential) -> String {
+        sleep(NON_VOTER_DELAY).await;
+        let (state, voters) = (self.control.get_state(), self.control.get_status().voters);
+        let nodes = state.nodes.iter_members().map(|node| node.id).filter(|node| !voters.contains(node));
+        let calls = nodes.map(|node| self.mesh.call(node, &GetRevocation(credential), MAJORITY_TIMEOUT));
+        let revocations =
+            FuturesUnordered::from_iter(calls).filter_map(|it| std::future::ready(it.ok().flatten().and_then(|it| it.revocation)));
+        revocations.chain(futures::stream::pending()).next().await.expect("the stream has no end")
     }
 
     /// Asks each voter until its answer satisfies `is_final`. Returns the number of voters in a
@@ -133,22 +157,34 @@ impl RevocationCheck {
     }
 
     /// Returns the revocation of `credential`, if one was acknowledged before the call. Without a
-    /// majority, it returns what the reachable voters know.
+    /// majority, it returns what the reachable nodes know.
     pub async fn fetch_revocation(&self, credential: Credential) -> Option<String> {
+        if let Some(revocation) = self.find_known_revocation(credential) {
+            return Some(revocation);
+        }
         let is_outage = self.outage_seen_at.lock().is_some_and(|time| time.elapsed() < OUTAGE_PERIOD);
         let (majority, answers) =
             self.ask_voters(credential, |answer| answer.has_caught_up || answer.revocation.is_some());
         let mut revocations = answers.take(majority).filter_map(|answer| std::future::ready(answer.revocation));
-        let result = timeout(if is_outage { OUTAGE_TIMEOUT } else { MAJORITY_TIMEOUT }, revocations.next()).await;
+        let find_revocation = async {
+            tokio::select! {
+                biased;
+                revocation = revocations.next() => revocation,
+                revocation = self.ask_non_voters(credential) => Some(revocation),
+            }
+        };
+        let result = timeout(if is_outage { OUTAGE_TIMEOUT } else { MAJORITY_TIMEOUT }, find_revocation).await;
         if result.is_ok() || !is_outage {
             *self.outage_seen_at.lock() = result.is_err().then(Instant::now);
         }
-        result.ok().flatten()
+        let revocation = result.ok().flatten()?;
+        self.reported.lock().insert(credential, revocation.clone());
+        Some(revocation)
     }
 
     /// Returns whether a majority of the voters has applied the committed revocation of `credential` in time.
     pub async fn wait_for_majority(&self, credential: Credential) -> bool {
-        let (majority, answers) = self.ask_voters(credential, |answer| answer.revocation.is_some());
+        let (majority, answers) = self.ask_voters(credential, |answer| answer.is_applied);
         timeout(MAJORITY_TIMEOUT, answers.take(majority).count()).await.is_ok()
     }
 }
