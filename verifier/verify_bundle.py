@@ -653,12 +653,13 @@ class Claims(JsonObject):
     covered: list[str]
     incomplete: list[tuple[str, str]]
     selected: list[str]
-    event_count: U64
+    event_count: U64 | None = None
 
 
 class Manifest(JsonObject):
     export: Export
     claims: Claims
+    parts: list[Bytes32] = []
     sections: list[Bytes32]
 
 
@@ -793,6 +794,7 @@ class RobotState(JsonObject):
 class Registry(JsonObject):
     header: Header
     robots: list[RobotState]
+    part_receipts: dict[str, str] = {}
 
 
 class LoggedMap(JsonObject):
@@ -808,7 +810,7 @@ class Roster(JsonObject):
 
 # ---- Bundle format, 1: file ----------------------------------------------------------------------
 
-SEGMENTS, REGISTRY, LOG_PROOFS, MANIFEST, EXCERPTS = 1, 2, 3, 4, 5
+SEGMENTS, REGISTRY, LOG_PROOFS, MANIFEST, EXCERPTS, PART = 1, 2, 3, 4, 5, 6
 
 
 class Section(NamedTuple):
@@ -854,8 +856,10 @@ def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, lis
         sections.append(Section(reader.read_byte(), reader.read_bytes(*reader.read_integers("Q"))))
         require(sections[-1].body and len(sections) <= 2**22, "too many sections, or an empty one")
     kinds = [section.kind for section in sections]
+    part_count = kinds.count(PART) if data[11] > 1 else 0
     require(
-        kinds[-3:] == [REGISTRY, LOG_PROOFS, MANIFEST] and set(kinds[:-3]) <= {SEGMENTS, EXCERPTS},
+        kinds[-3:] == [REGISTRY, LOG_PROOFS, MANIFEST]
+        and set(kinds[part_count:-3]) <= {SEGMENTS, EXCERPTS},
         "sections are missing or out of order",
     )
     reader = Reader(sections.pop().body)
@@ -864,8 +868,15 @@ def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, lis
     is_valid = is_valid_signature(key, signature, b"cbb manifest v1\x00" + encoded)
     require(is_valid, "the manifest's signature is invalid")
     manifest = parse_json(Manifest, encoded)
-    digests = [hash_bytes(struct.pack("<BQ", kind, len(body)), body) for kind, body in sections]
-    require(digests == manifest.sections, "the sections do not match the signed manifest")
+    parts, others = sections[:part_count], sections[part_count:]
+    digests = [hash_bytes(struct.pack("<BQ", kind, len(body)), body) for kind, body in others]
+    is_listed = digests == manifest.sections and [body[:32] for _, body in parts] == manifest.parts
+    require(is_listed, "the sections do not match the signed manifest")
+    for _, body in parts:
+        digest = hash_bytes(struct.pack("<BQ", PART, len(body)), body[:-64])
+        is_valid = len(body) > 96 and is_valid_signature(key, body[-64:], b"cbb part v2\x00" + digest)
+        require(is_valid, "a part's signature is invalid")
+    require(parts or manifest.claims.event_count is not None, "the manifest lacks event_count")
     return manifest, sections
 
 
@@ -924,12 +935,46 @@ def read_excerpt_item(reader: Reader, record: RobotRecord, fleet: bytes) -> Entr
     return entries[0]
 
 
+def read_part_receipts(text: str) -> list[tuple[int, int]]:
+    reader, sequence, time, receipts = Reader(decode_base64(text)), 0, 0, []
+    while not reader.is_at_end():
+        sequence = (sequence + reader.read_varint()) % 2**64
+        time = wrap_signed(time + reader.read_zigzag())
+        receipts.append((sequence, time))
+    return sorted(receipts)
+
+
+def load_parts(registry: Registry, robots: list[Robot], bodies: list[bytes]) -> None:
+    chains = {
+        chain.id: (robot, read_part_receipts(registry.part_receipts[chain.id.hex()]))
+        for robot in robots
+        for chain in robot.record.chains
+        if chain.id.hex() in registry.part_receipts
+    }
+    for body in bodies:
+        chain = Reader(body[32:-64]).read_blob()[2:34]
+        require(chain in chains, "a part's chain is not in part_receipts")
+        (robot, receipts), reader = chains[chain], Reader(body[32:-64])
+        while not reader.is_at_end():
+            segment = read_robot_segment(reader, robot.record, registry.header.fleet)
+            require(segment.chain == chain, "a part has segments of two chains")
+            first, last = segment.entries[0].sequence, segment.entries[-1].sequence
+            start, end = (bisect.bisect_left(receipts, (bound,)) for bound in (first, last + 1))
+            segment.stated_class, segment.receipts = SEALED, receipts[start:end]
+            if not segment.receipts or segment.receipts[-1][0] != last:
+                segment.receipts.append((last, 2**63 - 1))
+            for entry in segment.entries:
+                entry.is_saved = True
+            robot.segments.append(segment)
+
+
 def load_robots(registry: Registry, sections: list[Section]) -> list[Robot]:
     robots = [load_robot(state) for state in registry.robots]
     chain_ids = [chain.id for robot in robots for chain in robot.record.chains]
     require(len({robot.record.name for robot in robots}) == len(robots), "a robot is listed twice")
     require(len(set(chain_ids)) == len(chain_ids), "a chain is listed twice")
-    for kind, body in sections:
+    load_parts(registry, robots, [body for kind, body in sections if kind == PART])
+    for kind, body in (section for section in sections if section.kind != PART):
         reader = Reader(body if kind == SEGMENTS else decompress_block(body))
         robot = robots[reader.read_varint(len(robots) - 1)]
         record, fleet = robot.record, registry.header.fleet
@@ -2004,7 +2049,7 @@ def check_listing(
         covered=sorted(candidates - {name for name, _ in incomplete}),
         incomplete=sorted(incomplete),
         selected=sorted(robot.record.name for robot in robots if robot.is_selected),
-        event_count=len(result),
+        event_count=None if manifest.claims.event_count is None else len(result),
     )
     for (key, actual), (_, claimed) in zip(shown, manifest.claims, strict=True):
         require(actual == claimed, f"the manifest claims {key}={claimed}; the data shows {actual}")

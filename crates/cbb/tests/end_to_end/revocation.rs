@@ -93,7 +93,8 @@ async fn node_that_reaches_no_voter_learns_of_a_revocation_from_another_node_and
     cluster.nodes.start_node(0).await.unwrap();
     let address = get_loopback_address(&cluster, 0);
     wait_until("the node listens", async || TcpStream::connect(address).await.ok()).await;
-    let is_refused = async || send_request(address, Method::GET, "/v1/sites", &token, "").await.1.contains("revoked at");
+    let is_refused =
+        async || send_request(address, Method::GET, "/v1/sites", &token, "").await.1.contains("revoked at");
     wait_until("the node refuses the token", async || is_refused().await.then_some(())).await;
     cluster.nodes.pause_node(3).unwrap();
     assert!(is_refused().await);

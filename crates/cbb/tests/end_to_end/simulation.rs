@@ -214,7 +214,7 @@ async fn invalid_scenario_is_refused_with_its_cause() {
 }
 
 #[tokio::test]
-async fn audit_accepts_bundles_that_are_streamed_from_outlines() {
+async fn audit_accepts_bundles_that_have_parts() {
     let scenario = r#"
 sites = [{ name = "north", robots = 24, grid.robots_per_zone = 2 }]
 run = { history_s = 70, warm_up_s = 4, duration_s = 4 }

@@ -198,6 +198,14 @@ impl EventRegion {
         self.zones.contains_key(zone) || pose.is_some_and(|pose| self.meets_box(pose.into()))
     }
 
+    /// Returns whether an entry in the window with `zone` and `pose` makes its robot's presence `inside`.
+    pub fn proves_presence(&self, zone: &str, pose: Option<Pose>) -> bool {
+        let meets_line = |line| {
+            self.circle.is_some_and(|it| it.meets_line(line)) || self.polygons.iter().any(|it| it.meets_line(line))
+        };
+        self.zones.contains_key(zone) || pose.is_some_and(|pose| meets_line([pose.get_position_mm(); 2]))
+    }
+
     /// Returns whether an entry of `summary` can be inside.
     pub fn can_contain_events(&self, summary: &Summary) -> bool {
         self.zones.values().any(|hash| summary.zones.contains(hash))

@@ -8,6 +8,7 @@ use cbb_spill::SpillVec;
 use crate::citation::TrackTable;
 use crate::listing::{Listing, Listings};
 use crate::payload::TrackPayloads;
+use crate::streamed_citation::list_streamed_entries;
 use crate::{
     AnswerSummary, DecodeOptions, DecodedRobot, Event, EventId, Evidence, EvidenceError, EvidenceHeader, Executor,
     PayloadReader, Relation, Selection,
@@ -58,7 +59,7 @@ pub fn assemble(header: EvidenceHeader, robots: Vec<DecodedRobot>) -> Result<Ans
 }
 
 /// Like [`assemble`], for writing a bundle, which states no order. The answer lists its events chain
-/// by chain, and cannot relate them. The events of outlines are only counted.
+/// by chain, and cannot relate them. Streamed events are only counted.
 pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>) -> Result<Answer, EvidenceError> {
     robots.sort_unstable_by(|left, right| left.record.name.cmp(&right.record.name));
     if let Some(pair) = robots.windows(2).find(|pair| pair[0].record.name == pair[1].record.name) {
@@ -66,9 +67,7 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
     }
     let table = TrackTable::new(&robots)?;
     let listings = Listings::new(&header, &robots, &table);
-    for &(robot_index, sequence) in &listings.outlined.unlisted {
-        robots[robot_index].outline.iter_mut().for_each(|outline| outline.list_as_context(sequence));
-    }
+    let [streamed_event_count, streamed_context_count] = list_streamed_entries(&mut robots, &table, &listings);
     let summary = AnswerSummary {
         omitted_context_count: listings.count_omitted_targets(&header.omitted_targets),
         ..AnswerSummary::new(&header, &robots)
@@ -96,10 +95,8 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
     answer.listed = answer.loaded.iter().copied().filter(|&id| answer.listings.get(id) != Listing::Omitted).collect();
     answer.summary.event_count = answer.listings.count(Listing::Result);
     answer.summary.context_count = answer.listed.len() - answer.summary.event_count;
-    for outline in answer.robots.iter().filter_map(DecodedRobot::get_outline) {
-        answer.summary.event_count += outline.event_count;
-        answer.summary.context_count += outline.context_count;
-    }
+    answer.summary.event_count += streamed_event_count;
+    answer.summary.context_count += streamed_context_count;
     Ok(answer)
 }
 

@@ -11,7 +11,6 @@ use crate::chain::{Branch, find_entry};
 use crate::location::Locator;
 use crate::location_version_1::{is_selected_by_entries, is_selected_by_seals};
 use crate::{BundleVersion, DecodedRobot, EvidenceError, EvidenceHeader, Incomplete, LastPose};
-use serde::{Deserialize, Serialize};
 
 /// The outcome for a robot that the selection must account for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,7 +24,7 @@ pub(crate) struct Coverage {
 }
 
 /// The verdict on a robot's location.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Location {
     /// What its record shows about the selected area.
     pub presence: Presence,

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cbb_causality::{Area, Hole, IndexedAbsence, ZoneMap};
+use cbb_format::FormatError;
+use cbb_format::codec::{Reader, WriteExt};
 use cbb_format::{FleetId, PublicKey, Seal, StoredRecord, StreamClass};
 use serde::{Deserialize, Serialize};
 
@@ -121,6 +123,21 @@ pub struct Receipt {
     pub received_at: i64,
 }
 
+impl Receipt {
+    /// Appends the difference from `previous`, and returns this receipt.
+    pub(crate) fn write_after(self, previous: Self, output: &mut Vec<u8>) -> Self {
+        output.put_varint(self.sequence.wrapping_sub(previous.sequence));
+        output.put_zigzag(self.received_at.wrapping_sub(previous.received_at));
+        self
+    }
+
+    /// Reads what [`Self::write_after`] wrote.
+    pub(crate) fn read_after(previous: Self, reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        let sequence = previous.sequence.wrapping_add(reader.read_varint()?);
+        Ok(Self { sequence, received_at: previous.received_at.wrapping_add(reader.read_zigzag()?) })
+    }
+}
+
 /// One encoded segment, and what the recorder states about it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EvidenceSegment {
@@ -150,6 +167,13 @@ impl EvidenceSegment {
             is_saved,
             attested_time: None,
         }
+    }
+
+    /// Creates a sealed and saved segment that ends at `last_sequence`, with its ascending `receipts`.
+    pub(crate) fn with_receipts(bytes: Bytes, last_sequence: u64, mut receipts: Vec<Receipt>) -> Self {
+        let received_at = receipts.pop_if(|it| it.sequence == last_sequence).map_or(i64::MAX, |it| it.received_at);
+        let class = StreamClass::Sealed;
+        Self { bytes, received_at, earlier_receipts: receipts, class, is_saved: true, attested_time: None }
     }
 
     pub(crate) fn new_excerpt(bytes: Bytes, time: Interval, is_saved: bool) -> Self {

@@ -144,7 +144,7 @@ impl Answer {
                 }
             }
         }
-        self.listings.outlined.contradicted.iter().for_each(|&(robot_index, _)| is_excerpted[robot_index] = false);
+        self.listings.streamed.contradicted.iter().for_each(|&(robot_index, _)| is_excerpted[robot_index] = false);
         let entry_count: usize = self
             .robots
             .iter()

@@ -20,8 +20,6 @@ mod json;
 mod listing;
 mod location;
 mod location_version_1;
-mod outline;
-mod outlined_citation;
 mod path;
 mod payload;
 mod records;
@@ -31,6 +29,9 @@ mod scope;
 mod segment;
 mod selection;
 mod skipped;
+mod stream_planner;
+mod streamed;
+mod streamed_citation;
 mod summary;
 mod timeline;
 mod trust_root;
@@ -38,7 +39,7 @@ mod trust_root;
 pub use answer::{Answer, assemble, assemble_unordered, evaluate};
 pub use bundle::{
     BUNDLE_MAGIC, BundleContents, BundleVersion, BundleWriter, Claims, DecodedSection, ExportInfo, LogRange, LoggedMap,
-    Manifest, PageSection, RangeStatus, Redaction, Report, Roster, RosterStatus, Section, SectionEvaluator, Statement,
+    Manifest, PartSection, RangeStatus, Redaction, Report, Roster, RosterStatus, Section, SectionEvaluator, Statement,
     VerifiedBundle, encode_proofs_section, encode_query_registry_section, encode_registry_section,
     encode_robot_section, read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
 };
@@ -55,8 +56,6 @@ pub use executor::{Executor, Serial, Threads};
 pub use json::{EventWriter, TimeWriter, format_time, write_citation_array};
 pub use listing::{MissingTargets, list_missing_targets};
 pub use location::LastPose;
-pub use outline::Outline;
-pub use outlined_citation::CitedEntry;
 pub use path::EntryReference;
 pub use payload::PayloadReader;
 pub use records::{ChainRecord, DefectRecord, FindingRecord, Placement, RobotRecord, SiteRecord};
@@ -64,5 +63,8 @@ pub use robot::{DecodedRobot, SegmentBatch, decode_robot};
 pub use scope::{Assembler, SiteScope};
 pub use selection::{Selection, SelectionError};
 pub use skipped::SkippedEntries;
+pub use stream_planner::{StreamCriteria, StreamPlanner};
+pub use streamed::StreamedEntries;
+pub use streamed_citation::CitedEntry;
 pub use summary::{AnswerSummary, Incomplete};
 pub use trust_root::{TrustRoot, TrustRootError};

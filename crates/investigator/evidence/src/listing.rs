@@ -8,8 +8,8 @@ use cbb_spill::SpillVec;
 
 use crate::citation::TrackTable;
 use crate::entry_table::LoadedEntry;
-use crate::outlined_citation::OutlinedTargets;
 use crate::robot::IndexedCitation;
+use crate::streamed_citation::StreamedTargets;
 use crate::{CitedEntry, DecodedRobot, EventId, EvidenceError, EvidenceHeader, OmittedTargets};
 
 /// The role of a loaded entry in an answer.
@@ -33,7 +33,7 @@ pub(crate) struct Listings {
     missing_targets: SpillVec<(Token, bool)>,
     /// The tokens within the context depth that loaded entries contradict.
     contradicted_tokens: SpillVec<Token>,
-    pub outlined: OutlinedTargets,
+    pub streamed: StreamedTargets,
 }
 
 /// Tokens whose targets are not loaded. Each list is sorted and has no duplicates.
@@ -57,7 +57,7 @@ pub fn list_missing_targets(
     digest_secret: u64,
 ) -> Result<MissingTargets, EvidenceError> {
     let table = TrackTable::new(robots)?;
-    let Listings { missing_targets, contradicted_tokens: mut tokens, outlined, .. } =
+    let Listings { missing_targets, contradicted_tokens: mut tokens, streamed, .. } =
         Listings::new(header, robots, &table);
     for robot in robots {
         for (branch, index) in robot.branches.iter().zip(&robot.indexes) {
@@ -70,7 +70,7 @@ pub fn list_missing_targets(
         }
     }
     let shorten = |token: &Token| CitedEntry::new(token, digest_secret);
-    let OutlinedTargets { mut missing, contradicted, .. } = outlined;
+    let StreamedTargets { mut missing, contradicted, .. } = streamed;
     missing.extend(missing_targets.iter().map(|(token, is_urgent)| (shorten(token), *is_urgent)));
     Ok(MissingTargets {
         cited: sort_entries(missing.iter().map(|(entry, _)| *entry)),
@@ -92,8 +92,8 @@ impl Listings {
         builder.list_results();
         let mut citations = builder.list_result_citations();
         builder.list_retained();
-        builder.listings.outlined = OutlinedTargets::new(robots, table);
-        builder.listings.outlined.loaded.clone().into_iter().for_each(|id| builder.add_context(id));
+        builder.listings.streamed = StreamedTargets::new(robots, table);
+        builder.listings.streamed.loaded.clone().into_iter().for_each(|id| builder.add_context(id));
         for depth in 1..=header.context_depth {
             builder.list_targets(&citations);
             citations.clear();
@@ -118,7 +118,7 @@ impl Listings {
             chains.get(&cited.chain_prefix).is_some_and(|sequences| sequences.binary_search(&cited.sequence).is_ok())
         };
         self.missing_targets.iter().filter(|(token, _)| omitted.contains(token)).count()
-            + self.outlined.missing.iter().filter(|(cited, _)| is_omitted(cited)).count()
+            + self.streamed.missing.iter().filter(|(cited, _)| is_omitted(cited)).count()
     }
 
     #[inline]
@@ -184,9 +184,9 @@ impl<'a> Builder<'a> {
         }
     }
 
-    fn add_if_outlined(&mut self, token: &Token) -> bool {
+    fn add_if_streamed(&mut self, token: &Token) -> bool {
         self.table.find_robot(&token.chain).is_some_and(|index| {
-            self.listings.outlined.add_if_outlined(index, &self.robots[index], token.chain, token.sequence)
+            self.listings.streamed.add_if_streamed(index, &self.robots[index], token.chain, token.sequence)
         })
     }
 
@@ -195,7 +195,7 @@ impl<'a> Builder<'a> {
             let resolved = self.table.resolve(self.robots, &citation.token);
             match resolved.target {
                 Some(target) => self.add_context(target),
-                None if self.add_if_outlined(&citation.token) => {}
+                None if self.add_if_streamed(&citation.token) => {}
                 None if resolved.status.is_target_absent() => {
                     self.listings.missing_targets.push((citation.token, citation.is_urgent))
                 }

@@ -68,6 +68,9 @@ impl<'a> Locator<'a> {
     }
 
     pub fn locate(&self) -> Presence {
+        if self.robot.get_streamed().is_some_and(|streamed| streamed.is_inside) {
+            return Presence::Inside;
+        }
         let selection = &self.header.selection;
         let fixed = self.robot.record.get_fixed_location(Window { from: self.start, to: selection.to });
         self.header.get_area().locate(|_, region| {

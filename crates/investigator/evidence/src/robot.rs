@@ -12,8 +12,8 @@ use crate::entry_table::LoadedEntry;
 use crate::segment::{LoadedSegment, SegmentDecoder};
 use crate::timeline::estimate_branch_times;
 use crate::{
-    BundleVersion, DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord, Outline,
-    RobotEvidence, RobotRecord, Serial, SkippedEntries,
+    BundleVersion, DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord,
+    RobotEvidence, RobotRecord, Serial, SkippedEntries, StreamedEntries,
 };
 
 /// One robot's entries, authenticated, linked and bounded in time.
@@ -32,10 +32,10 @@ pub struct DecodedRobot {
     pub(crate) indexes: Vec<BranchIndex>,
     /// `None` for a robot that only gives context.
     pub(crate) coverage: Option<Coverage>,
-    /// Stands for the robot's entries in an export. The robot then has no segments.
-    pub(crate) outline: Option<Box<Outline>>,
+    /// The entries that replicas send in parts. Their time bounds are in `skipped`.
+    pub(crate) streamed: Option<Box<StreamedEntries>>,
     /// The argument of each [`Self::add_skipped_entries`].
-    skipped: Vec<(ChainId, SkippedEntries)>,
+    pub(crate) skipped: Vec<(ChainId, SkippedEntries)>,
     options: DecodeOptions,
     clock_error_bound_ns: i64,
 }
@@ -131,7 +131,7 @@ impl DecodedRobot {
             branches,
             indexes,
             coverage,
-            outline: None,
+            streamed: None,
             skipped: Vec::new(),
             options,
             clock_error_bound_ns: 0,
@@ -222,9 +222,9 @@ impl DecodedRobot {
         self.indexes.iter().flat_map(|index| &index.citations).map(|citation| citation.token.chain)
     }
 
-    /// Returns whether a loaded or outlined entry has `event_type`.
+    /// Returns whether a loaded or streamed entry has `event_type`.
     pub fn has_event_type(&self, event_type: &str) -> bool {
-        self.get_outline().is_some_and(|outline| outline.event_types.contains(event_type))
+        self.get_streamed().is_some_and(|it| it.event_types.contains(&cbb_format::NameHash::new(event_type)))
             || self.segments.iter().any(|loaded| loaded.decoded.list_types().any(|name| name == event_type))
     }
 
@@ -237,7 +237,7 @@ impl DecodedRobot {
     pub fn count_selected_entries(&self) -> usize {
         let indexes = self.indexes.iter().filter(|_| self.is_selected());
         indexes.map(|index| index.is_matching.iter().filter(|&&is_matching| is_matching).count()).sum::<usize>()
-            + self.get_outline().map_or(0, |outline| outline.event_count)
+            + self.get_streamed().map_or(0, |streamed| streamed.event_count)
     }
 
     /// Returns whether the anchors of a loaded boot contradict each other. Its intervals are then
@@ -245,7 +245,6 @@ impl DecodedRobot {
     pub fn has_clock_anomaly(&self) -> bool {
         let mut anomalies = self.branches.iter().flat_map(|branch| &branch.timeline.anomalies);
         anomalies.any(|anomaly| anomaly.cause != AnomalyCause::WallClock)
-            || self.get_outline().is_some_and(|outline| outline.has_clock_anomaly)
     }
 
     pub(crate) fn relink(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {

@@ -159,7 +159,7 @@ impl SiteScope {
         }
         let citing = (0..is_outside.len()).flat_map(list_events).filter(is_readable);
         let cited = citing.flat_map(|event| event.citations()).filter_map(|citation| citation.target);
-        let cited: BTreeSet<EventId> = cited.chain(answer.listings.outlined.loaded.iter().copied()).collect();
+        let cited: BTreeSet<EventId> = cited.chain(answer.listings.streamed.loaded.iter().copied()).collect();
         let withheld = outside.iter().filter(|event| is_redactable_type(event.event_type())).map(Event::id).collect();
         let hidden = Vec::from_iter(outside.iter().map(Event::id).filter(|id| !cited.contains(id)));
 

@@ -4,11 +4,8 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use cbb_crypto::{SignedMessage, verify_batch};
-use cbb_format::system::{self, SystemEvent};
-use cbb_format::{
-    AnchorSummary, DecodedSegment, Hash, KeyId, NameHash, PublicKey, Seal, Segment, StoredRecord, StreamClass,
-    SummaryFlags, decode_batch,
-};
+use cbb_format::system::SystemEvent;
+use cbb_format::{AnchorSummary, DecodedSegment, Hash, KeyId, PublicKey, Seal, Segment, StreamClass, decode_batch};
 use cbb_spill::SpillVec;
 use smallvec::SmallVec;
 
@@ -22,7 +19,7 @@ const MAX_SCRATCH_BYTES: usize = 2 * BATCH_BYTES;
 
 type ParsedSegment = (Segment, EvidenceSegment);
 
-/// A segment whose hashes have been recomputed, unless it is from [`SegmentDecoder::decode_headers`].
+/// A segment whose hashes have been recomputed.
 #[derive(Clone, Debug)]
 pub(crate) struct LoadedSegment {
     pub segment: Segment,
@@ -114,36 +111,6 @@ impl SegmentDecoder<'_> {
         let mut segments = SpillVec::with_capacity(batches.iter().map(|batch| batch.len()).sum());
         segments.extend(batches.into_iter().flatten());
         Ok(segments)
-    }
-
-    /// Decodes a stored `record` without decompressing its payloads or computing any hash. Returns
-    /// `None` if its summary does not say everything that an evaluation takes from the payloads.
-    pub fn decode_headers(
-        &self,
-        record: &StoredRecord,
-        scratch: &mut DecodedSegment,
-    ) -> Result<Option<LoadedSegment>, EvidenceError> {
-        let (summary, parsed) =
-            (record.get_summary(), self.parse_envelope(EvidenceSegment::from_record(record, true))?);
-        let has_flag = |flag| summary.flags.intersects(flag);
-        if has_flag(SummaryFlags::SHUTDOWN)
-            || has_flag(SummaryFlags::OVERFLOW)
-            || cbb_format::loss::is_declared(summary)
-            || summary.types.contains(&NameHash::new(system::CLOCK))
-            || parsed.0.get_final_seal().is_none()
-        {
-            return Ok(None);
-        }
-        self.verify_seals(parsed.0.seals.iter())?;
-        (scratch.decode_sealed_headers(&parsed.0))
-            .map_err(|cause| EvidenceError::InvalidSegment { robot: self.record.name.clone(), cause })?;
-        // A summary lacks an anchor whose node key was unknown at ingest.
-        let count_anchors = || scratch.iter_entries().filter(|entry| entry.event_type == system::ANCHOR).count();
-        if summary.types.contains(&NameHash::new(system::ANCHOR)) && count_anchors() != summary.anchors.len() {
-            return Ok(None);
-        }
-        let decoded = SegmentEntries::copy_all(std::slice::from_ref(scratch)).next();
-        Ok(decoded.map(|it| LoadedSegment { anchors: summary.anchors.clone(), ..LoadedSegment::new(parsed, it) }))
     }
 
     fn parse_envelope(&self, input: EvidenceSegment) -> Result<ParsedSegment, EvidenceError> {

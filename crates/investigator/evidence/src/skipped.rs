@@ -1,7 +1,7 @@
-//! Entries that a node's own query leaves unread, and what they contribute to the time bounds of others.
+//! Entries that a node leaves unread, and what they contribute to the time bounds of others.
 
 use cbb_causality::{Anchor, Interval, to_signed_time};
-use cbb_format::{AnchorSummary, SequenceSet, Summary};
+use cbb_format::{AnchorSummary, NameHash, SequenceSet, Summary, SummaryFlags, system};
 use cbb_spill::SpillVec;
 use serde::{Deserialize, Serialize};
 
@@ -9,17 +9,35 @@ use crate::Receipt;
 use crate::chain::Branch;
 
 /// Stored entries of one chain on which no verdict depends, so that their absence is not a hole.
-/// Each range lies within one boot. No bundle can state them.
+/// Each range lies within one boot. A bundle holds them in parts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SkippedEntries {
     /// The entries.
     pub sequences: SequenceSet,
     anchors: Vec<AnchorSummary>,
     /// Each with the monotonic time of its entry.
-    receipts: Vec<(Receipt, u64)>,
+    pub(crate) receipts: Vec<(Receipt, u64)>,
 }
 
 impl SkippedEntries {
+    /// Returns whether the second of three `summaries` links the others without a restart or an unmerged citation,
+    /// and shows every clock reading of its entries.
+    pub fn can_skip(summaries: [&Summary; 3]) -> bool {
+        const REGULAR_FLAGS: u16 = SummaryFlags::URGENT.0 | SummaryFlags::RETAINED.0;
+        let is_continued = |[previous, next]: &[&Summary; 2]| {
+            previous.range.is_continued_by(&next.range)
+                && previous.first.boot == next.last.boot
+                && previous.last.monotonic_time <= next.first.monotonic_time
+                && previous.last.hlc < next.first.hlc
+        };
+        let has_type = |name| summaries[1].types.contains(&NameHash::new(name));
+        summaries.iter().all(|summary| summary.flags.0 & !REGULAR_FLAGS == 0)
+            && summaries.array_windows().all(is_continued)
+            && !has_type(system::CLOCK)
+            // A summary lacks an anchor whose node key was unknown at ingest.
+            && !(summaries[1].anchors.is_empty() && has_type(system::ANCHOR))
+    }
+
     /// Adds the entries of `summary`, the last of which is not later than `latest`.
     pub fn add_summary(&mut self, summary: &Summary, latest: i64) {
         let receipt = Receipt { sequence: summary.range.sequences.last, received_at: summary.received_at };

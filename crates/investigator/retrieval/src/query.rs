@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_api::parts::{FRAMES_MEDIA_TYPE, Frame, QUERY_PLAN_PATH, QueryPlanRequest};
+use cbb_api::parts::{FRAMES_MEDIA_TYPE, QUERY_PLAN_PATH, QueryPlanRequest};
 use cbb_api::query::{QueryFormat, SelectionRequest};
 use cbb_api::{ApiError, Client, Request, Response};
 use cbb_evidence::{Answer, DecodeOptions, SectionEvaluator, Threads};
@@ -13,7 +13,8 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use zstd::stream::raw::{Decoder, InBuffer, Operation, OutBuffer};
 
-use crate::frames::{create_error, merge_frames};
+use crate::create_error;
+use crate::plan::read_plan;
 
 const DECOMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 
@@ -97,31 +98,21 @@ async fn run_blocking<T: Send + 'static, E: ToString + Send + 'static>(
 
 async fn evaluate_plan(client: &Client, plan: Response, verify_seals: bool) -> Result<Answer, ApiError> {
     let endpoint = &plan.endpoint().to_owned();
-    let (mut frames, mut early_frames) = (merge_frames(client.clone(), plan), Vec::new());
-    let registry = loop {
-        match frames.try_next().await?.ok_or_else(|| create_error(endpoint, "the plan has no registry"))? {
-            (Frame::Registry(_), registry) => break registry,
-            frame => early_frames.push(Ok(frame)),
-        }
-    };
+    let create_truncation_error = || create_error(endpoint, "the plan ends early");
+    let mut plan = read_plan(client, plan).await?.ok_or_else(create_truncation_error)?;
+    let registry = plan.own_sections.try_next().await?.ok_or_else(create_truncation_error)?;
     let options = DecodeOptions { keep_payloads: true, verify_seals };
     let evaluator = Arc::new(run_blocking(endpoint, move || SectionEvaluator::new(&registry, options)).await?);
-    let mut claims = Bytes::new();
-    let jobs = stream::iter(early_frames).chain(frames).try_filter_map(|(frame, attachment)| {
-        let Frame::Section(receipt) = frame else {
-            claims = attachment;
-            return std::future::ready(Ok(None));
-        };
+    // The last element of the plan is its claims, so each is held back until the next arrives.
+    let mut claims = plan.own_sections.try_next().await?.ok_or_else(create_truncation_error)?;
+    let own_sections = plan.own_sections.map_ok(|next| std::mem::replace(&mut claims, next));
+    let jobs = stream::select(own_sections, plan.part_sections).map_ok(|section| {
         let evaluator = evaluator.clone();
-        let decode =
-            move || evaluator.decode_section(&retain_bytes(attachment)).map(|section| (receipt.index, section));
-        std::future::ready(Ok(Some(run_blocking(endpoint, decode))))
+        run_blocking(endpoint, move || evaluator.decode_section(&retain_bytes(section)))
     });
     let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let mut sections: Vec<_> = jobs.try_buffer_unordered(thread_count).try_collect().await?;
-    sections.sort_unstable_by_key(|(index, _)| *index);
+    let sections: Vec<_> = jobs.try_buffer_unordered(thread_count).try_collect().await?;
     let claims = serde_json::from_slice(&claims).map_err(|error| create_error(endpoint, error))?;
-    let sections = sections.into_iter().map(|(_, section)| section);
     run_blocking(endpoint, move || evaluator.finish(sections, &claims, &Threads)).await
 }
 

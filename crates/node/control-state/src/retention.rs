@@ -152,6 +152,13 @@ pub struct Retention {
 }
 
 impl Retention {
+    /// Returns about the latest receipt of an entry that has expired, or `i64::MIN` if none has.
+    pub fn estimate_deleted_until(&self) -> i64 {
+        let min_age = self.rules.type_max_ages.values().copied().chain(self.rules.default_max_age).min().unwrap_or(0);
+        let min_age_ns = i64::try_from(min_age).unwrap_or(i64::MAX).saturating_mul(cbb_format::NANOSECONDS_PER_SECOND);
+        self.expiries.back().map_or(i64::MIN, |expiry| expiry.time.saturating_sub(min_age_ns))
+    }
+
     /// Returns a number that increases with every change of the rules and every new hold.
     pub fn get_policy_version(&self, holds: &Holds) -> u64 {
         self.change_count + holds.iter().len() as u64

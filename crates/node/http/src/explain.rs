@@ -7,7 +7,6 @@ use axum::response::{IntoResponse, Response};
 use cbb_api::access::Permission;
 use cbb_api::query::{AncestorsResponse, DEFAULT_ANCESTOR_LIMIT, ExplainRequest, RelationResponse};
 use cbb_api::window::parse_instant;
-use cbb_evidence::ExportInfo;
 use cbb_query::{AncestorOptions, Horizon, QueryError, Question, Subject};
 use jiff::SignedDuration;
 use utoipa_axum::router::OpenApiRouter;
@@ -104,13 +103,9 @@ async fn explain_events(
             "there is no proof to export: it needs two events that a hash path connects",
         ));
     };
-    let export = ExportInfo {
-        exported_by: principal.name.clone(),
-        exported_at: state.node.get_wall_time(),
-        ..ExportInfo::default()
-    };
+    let issuer = queries.create_part_issuer(&principal.name, Default::default());
     let (result, log) = queries.export_path(result, [first, last], &state.node.transparency).await?;
-    Ok(crate::query::respond_with_bundle(result, log, export))
+    Ok(crate::query::respond_with_bundle(result, log, &issuer))
 }
 
 pub(crate) fn respond_with_events(result: cbb_query::QueryResult, list: cbb_query::EventList) -> Response {

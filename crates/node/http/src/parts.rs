@@ -6,18 +6,20 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, IntoResponseParts, Response};
 use cbb_api::access::Permission;
-use cbb_api::parts::{FRAMES_MEDIA_TYPE, QueryPlanRequest, decode_request};
+use cbb_api::parts::{ExportPlanParameters, FRAMES_MEDIA_TYPE, Frame, QueryPlanRequest};
 use cbb_api::query::ExportRequest;
+use futures::{FutureExt, StreamExt, stream};
+use tokio::sync::oneshot;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::compression::compress_text;
 use crate::query::{describe_bundle, describe_result, gather_export, render_result, resolve_selection};
-use crate::{AppState, HttpError, Json, Principal};
+use crate::{AppState, HttpError, Json, Principal, Query};
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
     let routes = OpenApiRouter::new().routes(routes!(plan_export)).routes(routes!(plan_query));
-    routes.routes(routes!(serve_part)).routes(routes!(sign_manifest))
+    routes.routes(routes!(serve_part))
 }
 
 fn respond_with_frames(headers: impl IntoResponseParts, frames: cbb_query::Body) -> Response {
@@ -29,11 +31,31 @@ fn respond_with_frames(headers: impl IntoResponseParts, frames: cbb_query::Body)
 async fn plan_export(
     State(state): State<AppState>,
     principal: Principal,
+    Query(parameters): Query<ExportPlanParameters>,
     Json(request): Json<ExportRequest>,
 ) -> Result<Response, HttpError> {
-    let (result, sources, export) = gather_export(&state, &principal, request, true).await?;
-    let headers = describe_bundle(&result, &sources);
-    Ok(respond_with_frames(headers, principal.open_queries(&state).start_export_plan(result, export, sources)))
+    let (sender, prefetch) = oneshot::channel();
+    let mut plan = Box::pin(async move {
+        let sender = parameters.prefetch.then_some(sender);
+        let (result, sources, issuer) = gather_export(&state, &principal, request, sender).await?;
+        Ok::<_, HttpError>((describe_bundle(&result, &sources), result.into_export_plan(&issuer, sources)))
+    });
+    let list = tokio::select! {
+        biased;
+        plan = &mut plan => return plan.map(|(headers, frames)| respond_with_frames(headers, frames)),
+        Ok(list) = prefetch => list,
+    };
+    let encode_frame = |frame: Frame| stream::iter(frame.encode(Bytes::new()).map(Ok));
+    let rest = plan.map(move |plan| {
+        let Ok((headers, frames)) = plan else {
+            return encode_frame(Frame::End).boxed();
+        };
+        let response = (headers, ()).into_response();
+        let fields =
+            response.headers().iter().map(|(name, it)| (name.to_string(), Bytes::copy_from_slice(it.as_bytes())));
+        encode_frame(Frame::Headers(fields.collect())).chain(frames).boxed()
+    });
+    Ok(respond_with_frames((), encode_frame(Frame::Prefetch(list)).chain(rest.flatten_stream()).boxed()))
 }
 
 /// Like `/v1/export/plan`, for the evidence of a query. It does not wait for the log or its witnesses.
@@ -48,30 +70,17 @@ async fn plan_query(
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let queries = &principal.open_queries(&state);
     let run = async { Ok(queries.run_client_query(selection, request.format.is_some()).await?) };
-    let ((), (result, sources)) = tokio::try_join!(audit, run)?;
-    if let (None, Some(format)) = (&sources, request.format) {
+    let ((), (result, is_for_client)) = tokio::try_join!(audit, run)?;
+    if let Some(format) = request.format.filter(|_| !is_for_client) {
         return Ok(compress_text(state.node.platform.clone(), &headers, format, render_result(result, format, true)));
     }
-    let headers = describe_result(&result);
-    Ok(respond_with_frames(headers, queries.start_query_plan(result, &principal.name, sources.unwrap_or_default())))
+    let issuer = queries.create_part_issuer(&principal.name, Default::default());
+    Ok(respond_with_frames(describe_result(&result), result.into_query_plan(&issuer)))
 }
 
 /// Streams the sections that a plan's ticket lists, to the user of that plan.
 #[utoipa::path(post, path = "/v1/export/part", tag = "transfer", request_body(content_type = "application/octet-stream"), responses((status = 200, content_type = "application/vnd.cbb.frames")))]
 async fn serve_part(State(state): State<AppState>, principal: Principal, body: Bytes) -> Result<Response, HttpError> {
     principal.authorize_any_site(Permission::Investigate)?;
-    let request = decode_request(&body).map_err(HttpError::invalid_input)?;
-    Ok(respond_with_frames((), principal.open_queries(&state).serve_part(&principal.name, request).await?))
-}
-
-/// Returns the signed manifest of a planned export, in exchange for the receipts of all of its sections.
-#[utoipa::path(post, path = "/v1/export/manifest", tag = "transfer", request_body(content_type = "application/octet-stream"), responses((status = 200, content_type = "application/octet-stream")))]
-async fn sign_manifest(
-    State(state): State<AppState>,
-    principal: Principal,
-    body: Bytes,
-) -> Result<Response, HttpError> {
-    principal.authorize_any_site(Permission::Investigate)?;
-    let request = decode_request(&body).map_err(HttpError::invalid_input)?;
-    Ok(principal.open_queries(&state).sign_manifest(&principal.name, request).await?.into_response())
+    Ok(respond_with_frames((), principal.open_queries(&state).serve_part(&principal.name, &body).await?))
 }

@@ -11,15 +11,17 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::degradation::Degradation;
+use cbb_api::parts::PartList;
 use cbb_api::query::{
     ATTESTED_CAUSES_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryFormat, QueryRequest, QueryResponse, ResultCounts,
     SelectionRequest, UNKNOWN_TYPE_HEADER,
 };
 use cbb_api::window::WindowError;
-use cbb_evidence::{Answer, AnswerSummary, Circle, ExportInfo, Redaction, Selection};
+use cbb_evidence::{Answer, AnswerSummary, Circle, Redaction, Selection};
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::system::is_system_type;
-use cbb_query::{BundleSources, QueryError, QueryResult};
+use cbb_query::{BundleSources, PartIssuer, QueryError, QueryResult};
+use tokio::sync::{mpsc, oneshot};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -149,34 +151,40 @@ async fn export_bundle(
     principal: Principal,
     Json(request): Json<ExportRequest>,
 ) -> Result<Response, HttpError> {
-    let (result, log, export) = gather_export(&state, &principal, request, false).await?;
-    Ok(respond_with_bundle(result, log, export))
+    let (result, log, issuer) = gather_export(&state, &principal, request, None).await?;
+    Ok(respond_with_bundle(result, log, &issuer))
 }
 
-/// Authorizes, audits and answers `request`.
+/// Authorizes, audits and answers `request`. Meanwhile `prefetch` can get parts whose disclosure is certain.
 pub(crate) async fn gather_export(
     state: &AppState,
     principal: &Principal,
     request: ExportRequest,
-    has_parts: bool,
-) -> Result<(QueryResult, BundleSources, ExportInfo), HttpError> {
+    prefetch: Option<oneshot::Sender<PartList>>,
+) -> Result<(QueryResult, BundleSources, PartIssuer), HttpError> {
     let selection = resolve_selection(state, principal, Permission::Investigate, &request.selection).await?;
-    let audit = state.record_audit(principal, "export", Some(&request.selection.site), &request);
-    let ((), (result, log)) = tokio::try_join!(audit, async {
-        Ok(principal.open_queries(state).run_export(selection, has_parts, &state.node.transparency).await?)
-    })?;
+    let redaction = Redaction { types: request.redacted_types.clone(), robots: request.redacted_robots.clone() };
     // A misspelled name would disclose the payloads that it was meant to withhold.
+    let prefetch = prefetch.filter(|_| redaction == Redaction::default());
+    let (queries, (sender, mut receiver)) = (principal.open_queries(state), mpsc::channel(1));
+    let issuer = queries.create_part_issuer(&principal.name, redaction);
+    let export =
+        queries.run_export(selection, prefetch.is_some().then_some((&issuer, sender)), &state.node.transparency);
+    let audit = async {
+        state.record_audit(principal, "export", Some(&request.selection.site), &request).await?;
+        if let Some((prefetch, list)) = prefetch.zip(receiver.recv().await) {
+            // The client may have left.
+            let _ = prefetch.send(list);
+        }
+        Ok::<_, HttpError>(())
+    };
+    let ((), (result, log)) = tokio::try_join!(audit, async { Ok(export.await?) })?;
     let control_state = state.node.control.get_state();
     for name in &request.redacted_robots {
         crate::lookup::find_robot(&control_state, name)?;
     }
     check_redacted_types(result.get_answer(), &request.redacted_types)?;
-    let export = ExportInfo {
-        exported_by: principal.name.clone(),
-        exported_at: state.node.get_wall_time(),
-        redaction: Redaction { types: request.redacted_types, robots: request.redacted_robots },
-    };
-    Ok((result, log, export))
+    Ok((result, log, issuer))
 }
 
 /// Refuses a name in `redacted_types` that no entry of `answer` has.
@@ -202,8 +210,8 @@ pub(crate) fn describe_bundle(result: &QueryResult, log: &BundleSources) -> impl
 }
 
 /// Streams the bundle of `result`.
-pub(crate) fn respond_with_bundle(result: QueryResult, log: BundleSources, export: ExportInfo) -> Response {
+pub(crate) fn respond_with_bundle(result: QueryResult, log: BundleSources, issuer: &PartIssuer) -> Response {
     let headers = describe_bundle(&result, &log);
-    let body = Body::from_stream(result.into_bundle(export, log));
+    let body = Body::from_stream(result.into_bundle(issuer, log));
     ([(CONTENT_TYPE, "application/octet-stream")], headers, body).into_response()
 }

@@ -9,9 +9,7 @@ use bytes::Bytes;
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::workbench::{ReportContents, ReportRequest, SelectionBody, Verification};
-use cbb_evidence::{
-    DecodeOptions, ExportInfo, Selection, Serial, Statement, VerifiedBundle, VerifyError, verify_bundle,
-};
+use cbb_evidence::{DecodeOptions, Selection, Serial, Statement, VerifiedBundle, VerifyError, verify_bundle};
 use cbb_platform::WorkClass;
 use cbb_query::{EventReference, QueryError};
 use cbb_server::build_trust_root;
@@ -88,11 +86,11 @@ async fn export_and_verify<T: Send + 'static>(
 ) -> Result<T, HttpError> {
     let node = &state.node;
     let slot = state.verification_slots.clone().acquire_owned().await.map_err(HttpError::internal)?;
-    let (result, log) = principal.open_queries(state).run_export(selection, false, &node.transparency).await?;
-    let scope = principal.get_scope();
-    let export = ExportInfo { exported_by: principal.name, exported_at: node.get_wall_time(), ..ExportInfo::default() };
+    let (queries, scope) = (principal.open_queries(state), principal.get_scope());
+    let issuer = queries.create_part_issuer(&principal.name, Default::default());
+    let (result, log) = queries.run_export(selection, None, &node.transparency).await?;
     let append = |mut file: SpillVec<u8>, chunk: Bytes| std::future::ready(file.write_all(&chunk).map(|()| file));
-    let file = result.into_bundle(export, log).try_fold(SpillVec::new(), append).await;
+    let file = result.into_bundle(&issuer, log).try_fold(SpillVec::new(), append).await;
     let bytes = Bytes::from(file.map_err(HttpError::unavailable)?);
     let trust_root = build_trust_root(&node.control.get_state());
     let verify = move || {

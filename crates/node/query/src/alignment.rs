@@ -17,8 +17,6 @@ use crate::context::confirm_new_targets;
 use crate::early_proofs::{EarlyProofs, start_reading_clock_bound};
 use crate::loader::Loader;
 use crate::messages::{ChainNeed, Need};
-use crate::outlines::OutlineOutcome;
-use crate::plan::RobotPlan;
 use crate::session::Session;
 
 /// How long the proofs of what is already logged may take to assemble.
@@ -53,6 +51,13 @@ pub(crate) async fn prove_evidence(
     for _ in 0..MAX_ALIGNMENT_ROUNDS {
         let timeout = deadline.saturating_duration_since(Instant::now());
         let proofs = align_evidence(loader, log, early_proofs.take(), timeout).await?;
+        // The added entries or a raised receipt can contradict the streamed ones.
+        let unconfirmed_plans = loader.confirm_streams().await?;
+        if !unconfirmed_plans.is_empty() {
+            loader.load_plans(unconfirmed_plans).await?;
+            confirm_new_targets(loader).await?;
+            continue;
+        }
         let has_same_result = !loader.header.path.is_empty() || count_entries(loader) == initial_counts;
         if has_same_result || !confirm_new_targets(loader).await? {
             return Ok(proofs);
@@ -150,7 +155,6 @@ async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), Q
     });
     let plans = session.plan_reads(&loader.scope, needs.collect()).await?;
     let mut plans: BTreeMap<RobotId, _> = plans.into_iter().map(|plan| (plan.robot.id, plan)).collect();
-    align_outlines(loader, &leaves, &plans).await?;
 
     let with_entries = loader.robots.extract_if(.., |_, robot| robot.get_entry_count() > 0);
     let jobs: Vec<_> = with_entries
@@ -171,53 +175,5 @@ async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), Q
     let aligned: Vec<_> =
         futures::stream::iter(jobs).map(align).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
     loader.robots.extend(aligned);
-    Ok(())
-}
-
-/// Replaces the outlines that were not fitted to `leaves`, with ones that have the entries up to the
-/// ends of those. `remainders` has the plans of these entries. A robot for which that fails is decoded.
-async fn align_outlines(
-    loader: &mut Loader<'_>,
-    leaves: &BTreeMap<RobotId, Vec<RangeLeaf>>,
-    remainders: &BTreeMap<RobotId, RobotPlan>,
-) -> Result<(), QueryError> {
-    let Some(outlining) = &mut loader.outlining else {
-        return Ok(());
-    };
-    let (mut original_plans, mut plans, mut expected_sequences) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
-    let is_outdated = |id: &RobotId| {
-        remainders.contains_key(id)
-            || outlining.leaves.get(id) != leaves.get(id)
-            || loader.robots[id].get_clock_error_bound() != loader.header.site.clock_error_bound_ns
-    };
-    for (id, source) in Vec::from_iter(outlining.sources.extract_if(.., |id, _| is_outdated(id))) {
-        let robot = loader.robots.remove(&id).expect("every source has a robot");
-        outlining.leaves.remove(&id);
-        outlining.leaves.extend(leaves.get(&id).map(|leaves| (id, leaves.clone())));
-        let added = robot.list_leaf_remainders(&loader.header, leaves.get(&id).map_or(&[], Vec::as_slice));
-        let ranges = robot.list_runs(&loader.header).into_iter().chain(added);
-        let (sequences, mut plan) = (SequenceSet::from_iter(ranges.map(|range| range.sequences)), source.plan.clone());
-        remainders.get(&id).into_iter().for_each(|remainder| plan.extend(remainder.clone()));
-        // The index lookup adds the time anchors around a remainder, which the run has already.
-        plan.portions.retain_mut(|(_, portion)| {
-            portion.sequences = portion.sequences.intersect(&sequences);
-            !portion.sequences.is_empty()
-        });
-        plans.push(plan);
-        expected_sequences.insert(id, sequences);
-        original_plans.insert(id, source.plan);
-    }
-    plans.retain(|plan| loader.can_outline(plan));
-    for outcome in loader.request_outlines(plans).await? {
-        // A record can extend past the end of the leaf, and only a decoded one can be cut there.
-        if let OutlineOutcome::Outlined(source, robot) = &outcome
-            && robot.get_outline().map(|it| it.get_sequences()) == expected_sequences.get(&source.plan.robot.id)
-        {
-            original_plans.remove(&source.plan.robot.id);
-            loader.add_outline(outcome);
-        }
-    }
-    let robots = loader.decode_plans(original_plans.into_values().collect()).await?;
-    loader.add_robots(robots);
     Ok(())
 }

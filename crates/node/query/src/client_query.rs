@@ -2,44 +2,41 @@
 
 use cbb_evidence::{Answer, DecodedRobot, Interval, RobotRecord, Selection};
 
-use crate::context::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
-use crate::outlines::Outlining;
-use crate::plan::RobotPlan;
 use crate::session::Session;
-use crate::{BundleSources, QueryError, QueryResult, ScopedEngine};
+use crate::{QueryError, QueryResult, ScopedEngine};
 
 /// The compressed text of fewer events is no larger than their evidence.
 const MIN_CLIENT_EVENTS: u64 = 1000;
 
 /// Who evaluates and renders an answer.
 enum Evaluator {
-    Client(BundleSources),
+    Client,
     Node,
-    /// The node, which must gather again, because outlines cannot be rendered.
+    /// The node, which must gather again, because streamed entries cannot be rendered.
     NodeAfterDecoding,
 }
 
 impl ScopedEngine {
-    /// Answers `selection` for [`Self::start_query_plan`].
+    /// Answers `selection` for [`QueryResult::into_query_plan`], and returns whether the client is to evaluate it.
     ///
-    /// With `can_render`, returns no sources and the result of [`Self::list_events`] if the events are a small
+    /// With `can_render`, returns false and the result of [`Self::list_events`] if the events are a small
     /// share of the evidence, or if the caller's sites do not permit all of the evidence.
     pub async fn run_client_query(
         &self,
         selection: Selection,
         can_render: bool,
-    ) -> Result<(QueryResult, Option<BundleSources>), QueryError> {
+    ) -> Result<(QueryResult, bool), QueryError> {
         if !can_render || selection.types.is_empty() {
             let selection = &selection;
             let gather =
                 |session: Session| async move { (session.gather_for_client(selection, can_render).await, session) };
             match self.run_attempts(gather).await? {
-                (result, Evaluator::Client(sources)) => return Ok((result, Some(sources))),
-                (result, Evaluator::Node) => return Ok((result, None)),
+                (result, Evaluator::Client) => return Ok((result, true)),
+                (result, Evaluator::Node) => return Ok((result, false)),
                 (_, Evaluator::NodeAfterDecoding) => {}
             }
         }
-        Ok((self.list_events(selection).await?, None))
+        Ok((self.list_events(selection).await?, false))
     }
 }
 
@@ -55,25 +52,19 @@ impl Session {
             let mut robots = plans.iter().filter(|plan| !plan.portions.is_empty()).map(|plan| &plan.robot);
             robots.all(|robot| is_permitted(&RobotRecord::from_placements(&self.state, robot)))
         };
-        if plans.iter().map(RobotPlan::count_entries).sum::<u64>() > MAX_ENTRIES_FOR_DEEPER_CONTEXT
-            && !selection.include_all_context
-            && (!can_render || suits_client())
-        {
-            loader.outlining = Some(Outlining { is_spread: true, ..Outlining::default() });
+        if !selection.include_all_context && (!can_render || suits_client()) {
+            let replies = loader.plan_streams(&plans).await;
+            loader.add_streams(replies);
         }
-        let mut loader = self.load_evidence(loader, plans).await?;
-        let sources = loader.outlining.take().unwrap_or_default().sources;
+        let loader = self.load_evidence(loader, plans).await?;
         let event_count = loader.robots.values().map(DecodedRobot::count_selected_entries).sum::<usize>() as u64;
         let is_permitted = loader.robots.values().all(|robot| is_permitted(robot.get_record()));
         let is_dense = event_count >= MIN_CLIENT_EVENTS.max(loader.count_entries() / 2);
-        let evaluator = match (!can_render || is_permitted, sources.is_empty()) {
+        let evaluator = match (!can_render || is_permitted, loader.streams.is_empty()) {
             (false, false) => Evaluator::NodeAfterDecoding,
             (false, true) => Evaluator::Node,
             (true, true) if can_render && !is_dense => Evaluator::Node,
-            (true, _) => {
-                let section_nodes = sources.into_iter().map(|(id, source)| (id, source.nodes)).collect();
-                Evaluator::Client(BundleSources { section_nodes, ..BundleSources::default() })
-            }
+            (true, _) => Evaluator::Client,
         };
         let is_rendered = matches!(evaluator, Evaluator::Node);
         let answer =

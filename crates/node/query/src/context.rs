@@ -92,7 +92,7 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
         }
         if loader.header.context_depth == MAX_CONTEXT_DEPTH
             || entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT
-            || loader.outlining.is_some()
+            || !loader.streams.is_empty()
             // What an entry of another site cites is not the caller's context.
             || loader.robots.values().any(|robot| loader.session.sites.excludes_any_entry(robot))
             || !loader.header.omitted_targets.is_empty()

@@ -88,7 +88,6 @@ impl EarlyProofs {
         let known =
             group_by_chain(self.ranges.iter().map(get_range).chain(self.proofs.iter_leaves().map(get_leaf_range)));
         ranges.iter().all(|range| known.get(&range.chain).is_some_and(|it| it.covers(range.sequences))).then_some(())?;
-        // A replica cannot fit an outline to a leaf of other entries.
         let needed = group_by_chain(ranges.iter().map(get_range));
         let is_needed = |(chain, range)| needed.get(&chain).is_some_and(|sequences| sequences.overlaps(range));
         self.proofs.retain_leaves(|leaf| is_needed(get_leaf_range(leaf)));

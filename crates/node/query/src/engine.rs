@@ -23,7 +23,7 @@ use crate::session::Session;
 use crate::timing::PhaseTimer;
 use crate::{EventList, QueryError, QueryResult, Question, Search};
 
-/// A client reads two parts at a time from each of three replicas.
+/// A client reads three parts at a time from each replica, and some from two.
 const PARTS_PER_OPEN_QUERY: usize = 6;
 /// A query starts again when a replica set changes or a replica fails under it.
 const MAX_ATTEMPTS: usize = 3;
@@ -209,9 +209,10 @@ impl QueryEngine {
         control: Control,
         store: Store,
         replica: Replica,
+        verdicts: cbb_stitch::Verdicts,
         options: QueryOptions,
     ) -> Self {
-        Service::register(platform.clone(), &mesh, control.clone(), store, replica.clone(), options.memory_bytes);
+        Service::register(platform.clone(), &mesh, control.clone(), store, replica.clone(), verdicts);
         Self(Arc::new(Engine {
             running_slots: replica.create_elastic_pool(options.max_running_queries, MIN_RUNNING_QUERIES),
             platform,

@@ -1,25 +1,24 @@
 //! Gathers the evidence of a bundle, together with its proofs from the transparency log.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_api::parts::PartList;
 use cbb_evidence::{Answer, DecodeOptions, EventId, Evidence, Selection, VerifyError, decode_robot};
-use cbb_format::{NodeId, RobotId};
 use cbb_merkle::{LogProofs, VerifiedLog};
 use cbb_platform::WorkClass;
 use cbb_transparency::{COSIGNATURE_TIMEOUT, Transparency};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::alignment::{ProofSource, group_leaves, prove_evidence};
-use crate::context::{MAX_ENTRIES_FOR_DEEPER_CONTEXT, confirm_new_targets};
+use crate::alignment::{ProofSource, prove_evidence};
+use crate::context::confirm_new_targets;
 use crate::early_proofs::EarlyProofs;
 use crate::loader::Loader;
-use crate::outlines::Outlining;
-use crate::plan::RobotPlan;
 use crate::seal_proofs::SealProofs;
 use crate::session::Session;
-use crate::{QueryError, QueryResult, ScopedEngine};
+use crate::streaming::iter_planned_entries;
+use crate::{PartIssuer, QueryError, QueryResult, ScopedEngine};
 
 /// How long an export waits for the log and its witnesses, if the cluster has witnesses. It covers
 /// an election, and another replica's takeover of a shard's trees.
@@ -36,8 +35,7 @@ pub struct BundleSources {
     pub(crate) proofs: LogProofs,
     /// Whether the answer has been checked against the rosters in `proofs`.
     pub(crate) are_rosters_checked: bool,
-    /// The replicas to ask for the sections of each outlined robot.
-    pub(crate) section_nodes: BTreeMap<RobotId, Vec<NodeId>>,
+    pub(crate) exported_at: i64,
     /// Why the bundle will not verify with the cluster's present trust root.
     pub warning: Option<String>,
     /// Whether the cause of `warning` can be that this node is cut off from the log.
@@ -49,30 +47,32 @@ pub struct BundleSources {
     pub(crate) is_log_behind: bool,
 }
 
+/// Where an export sends the parts that its client can fetch before the result is known.
+pub type Prefetch<'a> = (&'a PartIssuer, mpsc::Sender<PartList>);
+
 impl ScopedEngine {
     /// Answers `selection` for a bundle.
     ///
     /// Without witnesses, the bundle has proofs of what is logged already, and nothing waits.
-    /// `has_parts` says that the client will fetch the sections from the replicas.
     pub async fn run_export(
         &self,
         selection: Selection,
-        has_parts: bool,
+        prefetch: Option<Prefetch<'_>>,
         log: &Transparency,
     ) -> Result<(QueryResult, BundleSources), QueryError> {
-        let selection = &selection;
+        let (selection, prefetch) = (&selection, prefetch.as_ref());
         let export = self.retry_export(log, |session, log| async move {
-            (export_selection(&session, selection, has_parts, &log).await, session)
+            (export_selection(&session, selection, prefetch, &log).await, session)
         });
         // In the archive, each step through the log is a request, so they start beside the gathering.
-        let prefetch = async {
+        let read_log = async {
             log.prefetch_records(&selection.site, selection.to).await;
             std::future::pending().await
         };
         tokio::select! {
             biased;
             result = export => result,
-            result = prefetch => result,
+            result = read_log => result,
         }
     }
 
@@ -137,19 +137,28 @@ impl ScopedEngine {
 async fn export_selection(
     session: &Session,
     selection: &Selection,
-    has_parts: bool,
+    prefetch: Option<&Prefetch<'_>>,
     log: &ProofSource,
 ) -> Result<(Answer, BundleSources), QueryError> {
     let (mut loader, mut plans) = session.look_up_selection(selection, true).await?;
-    let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
     let timeout = get_log_timeout(session, log);
     let seal_proofs = SealProofs::start(&loader, &plans, log, timeout);
-    let early_proofs = EarlyProofs::request(&loader, &plans, log).await;
+    let plan_streams = async {
+        let replies = loader.plan_streams(&plans).await;
+        // The answer of a node that is cut off needs its response headers, so that the client tries another.
+        if let Some((issuer, sender)) =
+            prefetch.filter(|_| session.is_state_confirmed && loader.header.is_fork_absence_confirmed)
+        {
+            let list =
+                issuer.issue_parts(iter_planned_entries(&replies).filter(|(_, it)| it.is_certainly_listed())).list;
+            // Only the first attempt's list is read.
+            let _ = (!list.parts.is_empty()).then(|| sender.try_send(list));
+        }
+        replies
+    };
+    let (early_proofs, replies) = futures::join!(EarlyProofs::request(&loader, &plans, log), plan_streams);
+    loader.add_streams(replies);
     early_proofs.align_plans(&mut plans);
-    if entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT && !selection.include_all_context {
-        let leaves = group_leaves(session, &early_proofs.proofs);
-        loader.outlining = Some(Outlining { leaves, is_spread: has_parts, ..Outlining::default() });
-    }
     session.timer.end_phase("proofs");
     let loader = session.load_evidence(loader, plans).await?;
     // With witnesses the proofs are awaited, and that must follow the saving of what only one replica has.
@@ -204,12 +213,10 @@ async fn finish_export(
     }
     proofs.merge(seal_proofs.proofs);
     session.timer.end_phase("seals");
-    let sources = loader.outlining.take().unwrap_or_default().sources;
-    let section_nodes = sources.into_iter().map(|(id, source)| (id, source.nodes)).collect();
     let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
     answer.retain_needed_proofs(&mut proofs);
-    let sources = BundleSources { proofs, section_nodes, ..BundleSources::default() };
+    let sources = BundleSources { proofs, exported_at: session.get_time(), ..BundleSources::default() };
     if policy.witnesses.is_empty() {
         return Ok((answer, sources));
     }

@@ -18,9 +18,9 @@ use crate::context::HandledTokens;
 use crate::context::get_context_budget;
 use crate::expiry::list_expiry_defects;
 use crate::messages::{ChainNeed, Need, Scope};
-use crate::outlines::Outlining;
 use crate::plan::{Omissions, RobotPlan};
 use crate::session::Session;
+use crate::streaming::Streams;
 use crate::targets::TargetStatus;
 
 /// The most jobs of one query that read or decode at once.
@@ -63,8 +63,7 @@ pub(crate) struct Loader<'a> {
     /// What the replicas said of some cited entries while the window was decoded, in ascending order.
     pub(crate) target_statuses: Vec<(CitedEntry, TargetStatus)>,
     pub(crate) handled_tokens: HandledTokens,
-    /// Set for a large export.
-    pub(crate) outlining: Option<Outlining>,
+    pub(crate) streams: Streams,
     pub(crate) omissions: BTreeMap<RobotId, Omissions>,
     /// The findings that this node has reported and the registry does not have yet.
     pending_findings: Vec<Finding>,
@@ -102,7 +101,7 @@ impl<'a> Loader<'a> {
             scope,
             robots: BTreeMap::new(),
             handled_tokens: HandledTokens::default(),
-            outlining: None,
+            streams: Streams::default(),
             omissions: BTreeMap::new(),
             target_statuses: Vec::new(),
             pending_findings,
@@ -148,41 +147,36 @@ impl<'a> Loader<'a> {
         let read_chains = plans.iter().flat_map(|plan| &plan.portions).map(|(stream, _)| stream.chain).collect();
         let entry_count = plans.iter().map(RobotPlan::count_entries).sum();
         // With a type filter, most citations in the records are not those of the result.
-        let budget = match self.header.selection.types.is_empty() && self.outlining.is_none() {
+        let budget = match self.header.selection.types.is_empty() && self.streams.is_empty() {
             true => get_context_budget(session, entry_count),
             false => u64::MAX,
         };
         let check = async { session.check_indexed_targets(receiver.concat().await, &read_chains, budget).await };
-        ((), self.target_statuses) = futures::try_join!(self.run_plans(plans, sender), check)?;
+        let ((), statuses) = futures::try_join!(self.run_plans(plans, sender), check)?;
+        self.target_statuses.extend(statuses);
+        self.target_statuses.sort();
         Ok(())
     }
 
     /// Sends the citations of each plan to `citations` as soon as its records have been read.
     async fn run_plans(
         &mut self,
-        plans: Vec<RobotPlan>,
-        citations: UnboundedSender<Vec<CitationDigest>>,
+        mut plans: Vec<RobotPlan>,
+        mut citations: UnboundedSender<Vec<CitationDigest>>,
     ) -> Result<(), QueryError> {
-        let mut plans = Vec::from_iter(plans.into_iter().filter_map(|plan| self.merge_with_outline(plan)));
-        // The longest job bounds the latency, so it starts first.
-        plans.sort_by_key(|plan| std::cmp::Reverse(plan.payload_bytes));
-        let outlined_plans = Vec::from_iter(plans.extract_if(.., |plan| self.can_outline(plan)));
-        let jobs = self.create_jobs(plans);
-        let (outcomes, mut robots) =
-            futures::try_join!(self.request_outlines(outlined_plans), self.run_jobs(jobs, citations))?;
-        let declined_plans = Vec::from_iter(outcomes.into_iter().filter_map(|outcome| self.add_outline(outcome)));
-        robots.extend(self.decode_plans(declined_plans).await?);
-        self.add_robots(robots);
+        while !plans.is_empty() {
+            plans.iter_mut().for_each(|plan| self.streams.reduce_plan(plan));
+            // The longest job bounds the latency, so it starts first.
+            plans.sort_by_key(|plan| std::cmp::Reverse(plan.payload_bytes));
+            let jobs = self.create_jobs(plans);
+            let robots = self.run_jobs(jobs, std::mem::replace(&mut citations, unbounded().0)).await?;
+            self.add_robots(robots);
+            plans = self.confirm_streams().await?;
+        }
         Ok(())
     }
 
-    /// Decodes `plans` on this node.
-    pub(crate) async fn decode_plans(&mut self, plans: Vec<RobotPlan>) -> Result<Vec<LoadedRobot>, QueryError> {
-        let jobs = self.create_jobs(plans);
-        self.run_jobs(jobs, unbounded().0).await
-    }
-
-    pub(crate) fn add_robots(&mut self, robots: Vec<LoadedRobot>) {
+    fn add_robots(&mut self, robots: Vec<LoadedRobot>) {
         for (id, robot, is_available) in robots {
             self.robots.insert(id, robot);
             if !is_available {
@@ -311,16 +305,12 @@ impl<'a> Loader<'a> {
         evidence
     }
 
-    /// Returns the number of decoded, outlined and skipped entries.
+    /// Returns the number of decoded, streamed and skipped entries.
     pub(crate) fn count_entries(&self) -> u64 {
-        let count_outlined = |robot: &DecodedRobot| robot.get_outline().map_or(0, |it| it.get_sequences().get_count());
         let count_skipped = |robot: &DecodedRobot| {
             robot.get_skipped_entries().iter().map(|(_, it)| it.sequences.get_count()).sum::<u64>()
         };
-        self.robots
-            .values()
-            .map(|robot| robot.get_entry_count() as u64 + count_outlined(robot) + count_skipped(robot))
-            .sum()
+        self.robots.values().map(|robot| robot.get_entry_count() as u64 + count_skipped(robot)).sum()
     }
 
     /// Runs `inspect` over all loaded robots on the query pool.

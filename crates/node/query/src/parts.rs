@@ -1,239 +1,210 @@
-//! Divides an answer into parts that the client fetches from the replicas, and serves those parts.
+//! Divides streamed entries into parts that the client fetches from the replicas, and serves those parts.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use cbb_api::parts::{Frame, ManifestRequest, Part, PartRequest, ReplicaParts, SectionReceipt};
-use cbb_evidence::{
-    Answer, Claims, ExportInfo, Manifest, Redaction, Section, encode_query_registry_section, encode_registry_section,
-};
-use cbb_format::{NANOSECONDS_PER_SECOND, NodeId};
+use cbb_api::parts::{Frame, Part, PartList};
+use cbb_evidence::{Answer, PartSection, Redaction, StreamedEntries};
+use cbb_format::{Hash, NANOSECONDS_PER_SECOND, NodeId, PublicKey, SigningKey};
 use cbb_platform::WorkClass;
-use futures::future::BoxFuture;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+use cbb_protocol::{Rpc, TrafficClass};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::bundle_body::{Page, SectionSource, await_sections};
+use crate::engine::Engine;
 use crate::holders::HolderClient;
 use crate::response::start_body;
-use crate::tickets::{FIRST_ROBOT_INDEX, PROOFS_INDEX, Permit, PlanIdentity, REGISTRY_INDEX, TicketKey};
-use crate::{Body, BundleSources, QueryError, QueryResult, ScopedEngine};
+use crate::service::{Service, ServiceError};
+use crate::tickets::TicketKey;
+use crate::{Body, QueryError, ScopedEngine};
 
-/// A part ends at this many entries or sections. Each part costs a request and a check of the credential.
-const PART_ENTRIES: u64 = 40_000;
+/// A client that is far away reads fastest with one request on each of about this many connections.
+const TARGET_PART_COUNT: usize = 9;
+/// The bounds on the size at which a part ends. Each part costs a request and a check of the credential.
+const MIN_PART_BYTES: usize = 512 << 10;
+const MAX_PART_BYTES: usize = 6 << 20;
 const PART_SECTIONS: usize = 256;
 /// The most sections of one part that are being encoded or wait to be sent.
-const MAX_CONCURRENT_PAGES: usize = 8;
-/// A ticket is valid for this long, and for as long again per entry as a link of 2 Mbit/s needs.
+const MAX_CONCURRENT_SECTIONS: usize = 4;
+/// A ticket is valid for this long after a link of 2 Mbit/s would have reached its part.
 const TICKET_LIFETIME_NS: i64 = 900 * NANOSECONDS_PER_SECOND;
-const TICKET_LIFETIME_PER_ENTRY_NS: i64 = 1_000_000;
+const TICKET_LIFETIME_PER_BYTE_NS: i64 = 4000;
 
-/// The sections of one part, each with the payloads that it withholds.
-#[derive(Default, Serialize, Deserialize)]
-struct PartPermit {
-    first_index: usize,
-    pages: Vec<Page>,
+/// Asks for one part section, which comes as the attachment.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct EncodeSection {
+    pub(crate) id: Hash,
+    section: PartSection,
+    /// The recorder key of the plan's manifest.
+    signer: PublicKey,
 }
 
-impl Permit for PartPermit {
-    const PURPOSE: &'static str = "part";
+impl Rpc for EncodeSection {
+    const METHOD: &'static str = "query.encode_section";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::QueryData;
+    type Response = Result<(), String>;
 }
 
-/// A manifest that lacks only the digests of its sections.
-#[derive(Serialize, Deserialize)]
-struct ManifestPermit {
-    manifest: Manifest,
-    section_count: usize,
+/// Returns the request for each of the `sections` that `ticket` lists.
+fn list_requests(ticket: &[u8], sections: Vec<PartSection>, key: &SigningKey) -> Vec<EncodeSection> {
+    let (digest, signer) = (cbb_crypto::sha256(&[ticket]), key.get_public_key());
+    let create_request = |(index, section): (u64, _)| EncodeSection {
+        id: cbb_crypto::sha256(&[&digest.0, &index.to_le_bytes()]),
+        section,
+        signer,
+    };
+    (0..).zip(sections).map(create_request).collect()
 }
 
-impl Permit for ManifestPermit {
-    const PURPOSE: &'static str = "manifest";
+/// The parts of one plan.
+pub(crate) struct PlannedParts {
+    pub(crate) list: PartList,
+    /// Their sections, in order.
+    pub(crate) requests: Vec<EncodeSection>,
+    /// Signs them, and so must sign their manifest.
+    pub(crate) key: SigningKey,
 }
 
-type AttachedFrame = (Frame, Bytes);
+/// Issues the tickets of one request. Equal entries get equal tickets each time.
+#[derive(Clone)]
+pub struct PartIssuer {
+    engine: ScopedEngine,
+    pub(crate) user: String,
+    pub(crate) redaction: Redaction,
+    /// Keeps the sections of one export out of any other.
+    nonce: u128,
+    issued_at: i64,
+}
 
-fn encode_frames(frames: impl Stream<Item = io::Result<AttachedFrame>> + Send + 'static) -> Body {
+impl PartIssuer {
+    /// Returns the parts of the streamed entries of `answer`.
+    pub(crate) fn issue_for_answer(&self, answer: &Answer) -> PlannedParts {
+        self.issue_parts(answer.get_robots().iter().filter_map(|it| Some((&*it.get_record().name, it.get_streamed()?))))
+    }
+
+    /// Returns the parts of the streamed entries of the named `robots`. Those that are certainly listed come first, in
+    /// parts that do not depend on the others, and each group in the order of time.
+    pub(crate) fn issue_parts<'a>(&self, robots: impl Iterator<Item = (&'a str, &'a StreamedEntries)>) -> PlannedParts {
+        let (engine, mut groups) = (&self.engine.0, BTreeMap::<_, Vec<_>>::new());
+        let state = engine.control.get_state();
+        for (name, entries) in robots {
+            let shard = state.robots.get(entries.get_stream().robot).map(|robot| robot.shard);
+            let group = groups.entry((!entries.is_certainly_listed(), shard)).or_default();
+            group.extend(entries.list_sections(name, &self.redaction));
+        }
+        let (mut parts, mut total_bytes) = (Vec::new(), [0; 2]);
+        for ((is_uncertain, _), sections) in &groups {
+            total_bytes[usize::from(*is_uncertain)] += sections.iter().map(PartSection::estimate_length).sum::<usize>();
+        }
+        for ((is_uncertain, _), mut sections) in groups {
+            let part_bytes =
+                (total_bytes[usize::from(is_uncertain)] / TARGET_PART_COUNT).clamp(MIN_PART_BYTES, MAX_PART_BYTES);
+            sections.sort_by_key(|section| (section.get_earliest_time(), section.stream));
+            let mut sections = sections.into_iter().peekable();
+            while let Some(first) = sections.next() {
+                let (mut byte_count, mut part) = (first.estimate_length(), vec![first]);
+                while let Some(section) = sections.next_if(|_| byte_count < part_bytes && part.len() < PART_SECTIONS) {
+                    byte_count += section.estimate_length();
+                    part.push(section);
+                }
+                parts.push((is_uncertain, byte_count, part));
+            }
+        }
+        parts.sort_by_key(|(is_uncertain, _, part)| (*is_uncertain, part[0].get_earliest_time()));
+
+        let key = state.transparency.settings.derive_recorder_key();
+        let ticket_key = TicketKey::new(&key, &self.user, &self.engine.1);
+        let get_url = |node: NodeId| Some(format!("https://{}", state.nodes.get(node)?.api_address));
+        let mut list = PartList { node_url: get_url(engine.mesh.get_node_id()).unwrap_or_default(), parts: Vec::new() };
+        let (mut requests, mut loads) = (Vec::new(), BTreeMap::new());
+        let mut expires_at = self.issued_at + TICKET_LIFETIME_NS;
+        for (_, byte_count, sections) in parts {
+            let mut nodes = engine.list_replicas(&sections[0]);
+            nodes.sort_by_key(|&node| (!engine.control.is_node_live(node), loads.get(&node).copied()));
+            nodes.first().into_iter().for_each(|&node| *loads.entry(node).or_insert(0) += byte_count);
+            expires_at += byte_count as i64 * TICKET_LIFETIME_PER_BYTE_NS;
+            let (ticket, section_count) =
+                (ticket_key.issue_ticket(expires_at, &(self.nonce, &sections)), sections.len());
+            requests.extend(list_requests(&ticket, sections, &key));
+            list.parts.push(Part { ticket, section_count, urls: nodes.into_iter().filter_map(get_url).collect() });
+        }
+        PlannedParts { list, requests, key }
+    }
+}
+
+impl Engine {
+    fn list_replicas(&self, section: &PartSection) -> Vec<NodeId> {
+        let state = self.control.get_state();
+        state.get_robot_shard(section.stream.robot).iter().flat_map(|shard| shard.list_nodes()).collect()
+    }
+
+    /// Returns the sections of `requests` in their order, and relays those that this node does not hold.
+    pub(crate) fn stream_sections(
+        self: &Arc<Self>,
+        requests: Vec<EncodeSection>,
+        concurrency: usize,
+    ) -> impl Stream<Item = io::Result<Bytes>> + use<> {
+        let holders = Arc::new(HolderClient::new(self.clone()));
+        let request_section = move |request: EncodeSection| {
+            let holders = holders.clone();
+            async move {
+                let (stream, sequences) = (request.section.stream, request.section.get_sequences());
+                let mut nodes = holders.rank_holders(&stream, &holders.engine.list_replicas(&request.section));
+                let section = holders.call(&mut nodes, &request, |(), bytes| std::future::ready(Ok(bytes))).await;
+                let section: Bytes = section.ok_or_else(|| {
+                    io::Error::other(format!(
+                        "nodes {nodes:?} did not serve entries {sequences} of robot {}",
+                        stream.robot
+                    ))
+                })?;
+                holders.engine.stats.read_bytes.fetch_add(section.len() as u64, Ordering::Relaxed);
+                Ok(section)
+            }
+        };
+        stream::iter(requests).map(request_section).buffered(concurrency)
+    }
+}
+
+/// Returns the bytes of `frames`, each with its attachment.
+pub(crate) fn encode_frames(frames: impl Stream<Item = io::Result<(Frame, Bytes)>> + Send + 'static) -> Body {
     frames.map_ok(|(frame, attachment)| stream::iter(frame.encode(attachment).map(Ok))).try_flatten().boxed()
 }
 
-/// Numbers the sections of one plan.
-struct Planner {
-    source: Arc<SectionSource>,
-    key: TicketKey,
-    identity: PlanIdentity,
-    /// The number of the next section of a robot.
-    next_index: AtomicUsize,
-    /// Those of the robots' sections that the plan itself has sent.
-    receipts: Mutex<Vec<SectionReceipt>>,
-}
-
-impl Planner {
-    fn list_parts(&self) -> Frame {
-        let engine = &self.source.engine;
-        let mut pages_by_node: BTreeMap<NodeId, Vec<Page>> = BTreeMap::new();
-        self.source.iter_pages().for_each(|page| pages_by_node.entry(page.1[0]).or_default().push(page));
-        let state = engine.control.get_state();
-        let get_url = |node: NodeId| Some(format!("https://{}", state.nodes.get(node)?.api_address));
-        let describe_replica = |pages: Vec<Page>| {
-            let mut nodes = Vec::new();
-            for &node in pages.iter().flat_map(|(_, nodes)| nodes) {
-                nodes.extend((!nodes.contains(&node)).then_some(node));
-            }
-            ReplicaParts { urls: nodes.into_iter().filter_map(get_url).collect(), parts: self.divide_pages(pages) }
-        };
-        let replicas = pages_by_node.into_values().map(describe_replica).collect();
-        Frame::Parts { node_url: get_url(engine.mesh.get_node_id()).unwrap_or_default(), replicas }
-    }
-
-    fn divide_pages(&self, pages: Vec<Page>) -> Vec<Part> {
-        let (mut parts, mut remaining) = (Vec::new(), pages.into_iter().peekable());
-        while remaining.peek().is_some() {
-            let (mut pages, mut entry_count) = (Vec::new(), 0);
-            while let Some(page) = remaining.next_if(|_| entry_count < PART_ENTRIES && pages.len() < PART_SECTIONS) {
-                entry_count += page.0.get_range().sequences.get_count();
-                pages.push(page);
-            }
-            let section_count = pages.len();
-            let permit = PartPermit { first_index: self.next_index.fetch_add(section_count, Ordering::Relaxed), pages };
-            parts.push(Part { ticket: self.key.issue_ticket(self.identity, &permit), section_count });
-        }
-        parts
-    }
-
-    /// Returns the frames up to the last section of a decoded robot, and the registry's receipt.
-    async fn start_frames(
-        self: Arc<Self>,
-        encode_registry: fn(&Answer) -> Section,
-    ) -> (impl Stream<Item = io::Result<AttachedFrame>>, SectionReceipt) {
-        let registry = self.source.start_job(encode_registry).await;
-        let receipt = self.key.issue_receipt(self.identity, REGISTRY_INDEX, registry.digest);
-        let sections = await_sections(self.source.iter_decoded_sections()).map_ok(move |section| {
-            let index = self.next_index.fetch_add(1, Ordering::Relaxed);
-            let receipt = self.key.issue_receipt(self.identity, index, section.digest);
-            self.receipts.lock().push(receipt);
-            (Frame::Section(receipt), section.bytes)
-        });
-        (stream::iter([Ok((Frame::Registry(receipt), registry.bytes))]).chain(sections), receipt)
-    }
-
-    /// Returns the last frame of an export, which needs no further request unless there are parts.
-    fn finish_export(&self, export: ExportInfo, last_receipts: [SectionReceipt; 2]) -> AttachedFrame {
-        let (mut manifest, receipts) = (Manifest::new(self.source.get_answer(), export), self.receipts.lock());
-        let section_count = self.next_index.load(Ordering::Relaxed);
-        if receipts.len() + last_receipts.len() < section_count {
-            let permit = ManifestPermit { manifest, section_count };
-            return (Frame::ManifestTicket, self.key.issue_ticket(self.identity, &permit));
-        }
-        manifest.sections = receipts.iter().chain(&last_receipts).map(|receipt| receipt.digest).collect();
-        let state = self.source.engine.control.get_state();
-        (Frame::Manifest, manifest.sign(&state.transparency.settings.derive_recorder_key()).bytes)
-    }
-}
-
 impl ScopedEngine {
-    fn derive_ticket_key(&self, user: &str) -> TicketKey {
-        TicketKey::new(&self.0.control.get_state().transparency.settings.derive_recorder_key(), user, &self.1)
+    /// Starts a request of `user`, whose parts withhold what `redaction` names.
+    pub fn create_part_issuer(&self, user: &str, redaction: Redaction) -> PartIssuer {
+        let (nonce, issued_at) = (self.0.platform.generate_random(), self.0.platform.clock.get_wall_time());
+        PartIssuer { engine: self.clone(), user: user.to_owned(), redaction, nonce, issued_at }
     }
 
-    /// Starts a body with the list of parts, and then the frames that `list_frames` returns.
-    fn start_plan(
-        &self,
-        user: &str,
-        result: QueryResult,
-        redaction: Redaction,
-        sources: BundleSources,
-        list_frames: impl FnOnce(Arc<Planner>, BundleSources) -> BoxFuture<'static, Body>,
-    ) -> Body {
-        let (QueryResult { engine, charged, slot, .. }, mut sources) = (result, sources);
-        let section_nodes = std::mem::take(&mut sources.section_nodes);
-        let source = Arc::new(SectionSource { engine, charged, redaction, section_nodes });
-        let outlines = source.get_answer().get_robots().iter().filter_map(|robot| robot.get_outline());
-        let entry_count: u64 = outlines.map(|outline| outline.get_sequences().get_count()).sum();
-        let platform = &self.0.platform;
-        let expires_at =
-            platform.clock.get_wall_time() + TICKET_LIFETIME_NS + entry_count as i64 * TICKET_LIFETIME_PER_ENTRY_NS;
-        let planner = Arc::new(Planner {
-            source,
-            key: self.derive_ticket_key(user),
-            identity: PlanIdentity { id: platform.generate_random(), expires_at },
-            next_index: AtomicUsize::new(FIRST_ROBOT_INDEX),
-            receipts: Mutex::default(),
-        });
-        let lister = planner.clone();
-        let parts = platform.run_blocking(WorkClass::Query, move || Ok((lister.list_parts(), Bytes::new())));
-        let body = encode_frames(stream::once(parts)).chain(list_frames(planner, sources).flatten_stream());
-        start_body(body, slot)
+    /// Streams the sections of the part that `ticket` permits `user` to fetch.
+    pub async fn serve_part(&self, user: &str, ticket: &[u8]) -> Result<Body, QueryError> {
+        let (engine, now) = (&self.0, self.0.platform.clock.get_wall_time());
+        let key = engine.control.get_state().transparency.settings.derive_recorder_key();
+        let (_nonce, sections): (u128, Vec<PartSection>) =
+            TicketKey::new(&key, user, &self.1).open_ticket(ticket, now)?;
+        let slot = engine.part_slots.clone().try_acquire_owned();
+        let slot =
+            slot.map_err(|_| QueryError::Overloaded("other readers leave this node no slot for a part; retry".into()))?;
+        let sections = engine.stream_sections(list_requests(ticket, sections, &key), MAX_CONCURRENT_SECTIONS);
+        Ok(start_body(encode_frames(sections.map_ok(|section| (Frame::Section, section))), slot))
     }
+}
 
-    /// Starts streaming the plan of a bundle, whose tickets are valid for `export.exported_by`.
-    pub fn start_export_plan(&self, result: QueryResult, export: ExportInfo, sources: BundleSources) -> Body {
-        let (user, redaction) = (export.exported_by.clone(), export.redaction.clone());
-        self.start_plan(&user, result, redaction, sources, |planner, sources| {
-            let proofs = planner.source.encode_proofs(sources.proofs, sources.are_rosters_checked);
-            async move {
-                let (frames, registry_receipt) = planner.clone().start_frames(encode_registry_section).await;
-                let finish = async move {
-                    let proofs = proofs.await;
-                    let receipt = planner.key.issue_receipt(planner.identity, PROOFS_INDEX, proofs.digest);
-                    let platform = planner.source.engine.platform.clone();
-                    let finish = move || planner.finish_export(export, [registry_receipt, receipt]);
-                    let last_frame = platform.run_blocking(WorkClass::Query, finish).await;
-                    stream::iter([(Frame::Proofs(receipt), proofs.bytes), last_frame].map(Ok))
-                };
-                encode_frames(frames.chain(finish.flatten_stream()))
-            }
-            .boxed()
-        })
-    }
-
-    /// Starts streaming the plan of a result of [`Self::run_client_query`], with tickets for `user`.
-    pub fn start_query_plan(&self, result: QueryResult, user: &str, sources: BundleSources) -> Body {
-        result.get_answer().keep_whole_segments();
-        self.start_plan(user, result, Redaction::default(), sources, |planner, _| {
-            async move {
-                let claims = planner.source.start_job(|answer| {
-                    Ok((Frame::Claims, serde_json::to_vec(&Claims::new(answer.get_summary()))?.into()))
-                });
-                let (frames, _) = planner.start_frames(encode_query_registry_section).await;
-                encode_frames(frames.chain(stream::once(claims)))
-            }
-            .boxed()
-        })
-    }
-
-    /// Streams the sections of a part in their order, and relays those that this node does not hold.
-    pub async fn serve_part(&self, user: &str, request: PartRequest) -> Result<Body, QueryError> {
-        let (engine, key) = (self.0.clone(), self.derive_ticket_key(user));
-        let (identity, PartPermit { first_index, pages }) =
-            key.open_ticket(&request.ticket, engine.platform.clock.get_wall_time())?;
-        let refuse = |resource| QueryError::Overloaded(format!("other readers leave this node no {resource}; retry"));
-        let slot = engine.part_slots.clone().try_acquire_owned().map_err(|_| refuse("slot for a part"))?;
-        let holders = Arc::new(HolderClient::new(engine.clone()));
-        let request_page = move |(index, mut page): (usize, Page)| {
-            engine.sort_by_preference(&mut page.1);
-            holders.clone().request_page(page).map(move |section| Ok((index, section?)))
+impl Service {
+    pub(crate) async fn encode_section(&self, request: EncodeSection) -> Result<((), Bytes), ServiceError> {
+        let EncodeSection { id, section, signer } = request;
+        let selection = [section.get_sequences()].into_iter().collect();
+        let records = self.store.read_selected_records(&section.stream, selection, usize::MAX).await?.records;
+        let state = self.control.get_state();
+        let encode = move || {
+            let key = state.transparency.settings.derive_recorder_key();
+            (key.get_public_key() == signer).then_some(()).ok_or(ServiceError::OtherRecorderKey)?;
+            Ok(((), section.encode(id, &records, &key)?))
         };
-        let sections = stream::iter((first_index..).zip(pages).skip(request.skipped_count)).map(request_page);
-        let frames = encode_frames(sections.buffered(MAX_CONCURRENT_PAGES).map_ok(move |(index, section)| {
-            (Frame::Section(key.issue_receipt(identity, index, section.digest)), section.bytes)
-        }));
-        Ok(start_body(frames, slot))
-    }
-
-    /// Returns the manifest section of an export. Nodes have made and authenticated all that it states.
-    pub async fn sign_manifest(&self, user: &str, request: ManifestRequest) -> Result<Bytes, QueryError> {
-        let (engine, key) = (self.0.clone(), self.derive_ticket_key(user));
-        let sign = move || {
-            let (identity, ManifestPermit { manifest, section_count }) =
-                key.open_ticket(&request.ticket, engine.platform.clock.get_wall_time())?;
-            let sections = key.check_receipts(identity, section_count, &request.receipts)?;
-            let recorder_key = engine.control.get_state().transparency.settings.derive_recorder_key();
-            Ok(Manifest { sections, ..manifest }.sign(&recorder_key).bytes)
-        };
-        self.0.platform.run_blocking(WorkClass::Query, sign).await
+        self.platform.run_blocking(WorkClass::Query, encode).await
     }
 }

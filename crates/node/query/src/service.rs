@@ -9,6 +9,7 @@ use cbb_format::{NodeId, RobotId, SequenceRange, ShardId, StoredRecord};
 use cbb_platform::{Platform, WorkClass};
 use cbb_protocol::{Mesh, Rpc};
 use cbb_replica::Replica;
+use cbb_stitch::Verdicts;
 use cbb_storage::{RecordPage, Store, StoreError};
 use tokio::sync::Semaphore;
 
@@ -17,11 +18,11 @@ use crate::messages::{
     ContainsEntries, FindNames, IndexLookup, NameField, QuorumRead, ReadPresence, ReadRecords, ShardRequest,
     ShardResponse,
 };
-use crate::outline_service::{EncodeSection, OutlineRobot};
-use crate::page_cache::PageCache;
+use crate::parts::EncodeSection;
 use crate::path_search::ReadEdges;
 use crate::scan::Scan;
 use crate::seal_proofs::ReadSeals;
+use crate::streaming::PlanStream;
 use crate::targets::CheckTargets;
 
 /// The size at which a page of records ends.
@@ -32,8 +33,6 @@ const MAX_CONCURRENT_READS: usize = 32;
 const SLOT_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a read waits for memory, or for the control state that its sender has.
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The page cache takes up to one part in this many of the query memory, in addition to it.
-const PAGE_CACHE_SHARE: u64 = 8;
 
 /// A smaller page is copied or checked in less time than a change of thread takes.
 const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
@@ -58,8 +57,8 @@ pub(crate) enum ServiceError {
     Overloaded,
     #[error("the replica no longer holds the requested entries")]
     NotHeld,
-    #[error("the stream has forked")]
-    Forked,
+    #[error("the replica has another recorder key than the plan")]
+    OtherRecorderKey,
     #[error("the read needs at least {entry_count} entries")]
     TooLarge { entry_count: u64 },
 }
@@ -70,7 +69,7 @@ pub(crate) struct Service {
     pub(crate) store: Store,
     pub(crate) node: NodeId,
     pub(crate) control: Control,
-    pub(crate) page_cache: PageCache,
+    pub(crate) verdicts: Verdicts,
     replica: Replica,
     read_slots: Semaphore,
 }
@@ -83,14 +82,14 @@ impl Service {
         control: Control,
         store: Store,
         replica: Replica,
-        memory_bytes: u64,
+        verdicts: Verdicts,
     ) {
         let service = Arc::new(Self {
             platform,
             store,
             node: mesh.get_node_id(),
             control,
-            page_cache: PageCache::new(memory_bytes / PAGE_CACHE_SHARE),
+            verdicts,
             replica,
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
         });
@@ -107,10 +106,10 @@ impl Service {
         service.register_read(mesh, |service, read: ReadPresence| async move { service.read_presence(read).await });
         service
             .register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });
-        service.register_read(mesh, |service, read: OutlineRobot| async move { service.outline_robot(read).await });
+        service.register_read(mesh, |service, read: PlanStream| async move { service.plan_stream(read).await });
         service.register_transfer(mesh, |service, read: ReadRecords| async move { service.read_page(read).await });
         service
-            .register_transfer(mesh, |service, EncodeSection(read)| async move { service.encode_section(read).await });
+            .register_transfer(mesh, |service, read: EncodeSection| async move { service.encode_section(read).await });
     }
 
     /// Like [`Self::register_read`], for a reply with an attachment.

@@ -6,7 +6,7 @@
 use cbb_causality::{ClockPolicy, Narrowed, TimeBasis, Window, estimate_end_times};
 use cbb_control_state::ControlState;
 use cbb_evidence::SkippedEntries;
-use cbb_format::{FindingKind, NameHash, Summary, SummaryFlags, system};
+use cbb_format::{FindingKind, NameHash, Summary, SummaryFlags};
 use cbb_storage::StreamIndex;
 
 use crate::context::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
@@ -60,7 +60,6 @@ impl TypeFilter<'_> {
 
         let last_pose_index =
             (0..run.len()).rfind(|&it| run[it].bounds.is_some() && times[it][1].interval.is_before(self.window));
-        let [anchor_type, clock_type] = [system::ANCHOR, system::CLOCK].map(NameHash::new);
         let is_skippable = |&index: &usize| {
             let summary = run[index];
             let has_type = |name: &NameHash| summary.types.contains(name);
@@ -68,15 +67,11 @@ impl TypeFilter<'_> {
             let can_have_last_pose = summary.bounds.is_some()
                 && times[index][0].interval.earliest < self.window.from
                 && (Some(index) >= last_pose_index || !summary.subjects.is_empty());
-            // A summary lacks an anchor whose node key was unknown at ingest.
-            let has_unknown_clocks = has_type(&clock_type) || (has_type(&anchor_type) && summary.anchors.is_empty());
             !self.types.iter().any(has_type)
                 && !summary.flags.intersects(SummaryFlags::RETAINED)
                 && !can_have_last_pose
-                && !has_unknown_clocks
                 && times[index].iter().all(|time| time.basis == TimeBasis::Estimated)
-                && is_continued_regularly(run[index - 1], summary)
-                && is_continued_regularly(summary, run[index + 1])
+                && SkippedEntries::can_skip([run[index - 1], summary, run[index + 1]])
         };
         let mut skipped = SkippedEntries::default();
         for index in (1..run.len().saturating_sub(1)).filter(is_skippable) {
@@ -84,15 +79,6 @@ impl TypeFilter<'_> {
         }
         skipped
     }
-}
-
-fn is_continued_regularly(previous: &Summary, next: &Summary) -> bool {
-    const REGULAR_FLAGS: u16 = SummaryFlags::URGENT.0 | SummaryFlags::RETAINED.0;
-    (previous.flags.0 | next.flags.0) & !REGULAR_FLAGS == 0
-        && previous.range.is_continued_by(&next.range)
-        && previous.first.boot == next.last.boot
-        && previous.last.monotonic_time <= next.first.monotonic_time
-        && previous.last.hlc < next.first.hlc
 }
 
 /// Removes the skippable entries from `plans`, and leaves in [`RobotPlan::skipped`] only what was removed.

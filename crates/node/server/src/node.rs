@@ -133,6 +133,7 @@ impl Node {
             control.clone(),
             store.clone(),
             replica.clone(),
+            stitcher.get_verdicts(),
             query_options,
         );
 

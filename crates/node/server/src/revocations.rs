@@ -132,8 +132,8 @@ impl RevocationCheck {
         let (state, voters) = (self.control.get_state(), self.control.get_status().voters);
         let nodes = state.nodes.iter_members().map(|node| node.id).filter(|node| !voters.contains(node));
         let calls = nodes.map(|node| self.mesh.call(node, &GetRevocation(credential), MAJORITY_TIMEOUT));
-        let revocations =
-            FuturesUnordered::from_iter(calls).filter_map(|it| std::future::ready(it.ok().flatten().and_then(|it| it.revocation)));
+        let revocations = FuturesUnordered::from_iter(calls)
+            .filter_map(|it| std::future::ready(it.ok().flatten().and_then(|it| it.revocation)));
         revocations.chain(futures::stream::pending()).next().await.expect("the stream has no end")
     }
 

@@ -16,7 +16,7 @@ mod stitcher;
 mod target;
 mod worker;
 
-pub use stitcher::{Stitcher, StitcherOptions, StitcherStatus};
+pub use stitcher::{Stitcher, StitcherOptions, StitcherStatus, Verdicts};
 
 /// Why a step of the stitcher failed. The step is repeated later.
 #[derive(Debug, thiserror::Error)]

@@ -25,6 +25,8 @@ pub(crate) struct CompareDigests(pub(crate) Vec<(StreamKey, Vec<(u64, u32)>)>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Comparison {
     Equal,
+    /// Retention has deleted the entry, so it can no longer contradict the citation.
+    Expired,
     /// No held entry at that sequence has the digest.
     Different,
     /// The store could not be read.

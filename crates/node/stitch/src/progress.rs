@@ -2,6 +2,8 @@
 //!
 //! Only *settled* entries, which are examined and have no pending citation, are saved and shared
 //! with the other replicas. After a restart or a change of primary, the rest is examined again.
+//! *Confirmed* entries are those of this node's own store whose citations it found to match. They are saved and not
+//! shared, because another replica can have another branch.
 
 use std::collections::BTreeMap;
 
@@ -13,10 +15,12 @@ use crate::clock::ClockMonitor;
 use crate::digest_cache::DigestCache;
 
 /// Pending citations are counted per this many citing entries, which bounds the table's size.
-const BUCKET_ENTRIES: u64 = 1 << 14;
+const BUCKET_ENTRIES: u64 = 1 << 9;
 
 /// The settled entries of some streams.
 pub(crate) type Checkpoint = Vec<StreamCheckpoint>;
+/// The confirmed entries of some streams.
+pub(crate) type Confirmed = Vec<(StreamKey, SequenceSet)>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StreamCheckpoint {
@@ -34,6 +38,10 @@ pub(crate) struct Source {
     pub(crate) digests: DigestCache,
     pub(crate) clock: ClockMonitor,
     pending_counts: BTreeMap<u64, u32>,
+    /// The entries that this node has examined itself.
+    checked: SequenceSet,
+    /// The buckets that have a citation which was not found to match.
+    doubtful: SequenceSet,
     /// The hash-linked ranges of a forked stream when it was last looked at.
     branches: Vec<ChainRange>,
     /// Sequences that may be in `examined` for one branch, and that another branch has gained since.
@@ -72,10 +80,33 @@ impl Source {
         }
     }
 
-    fn get_settled(&self) -> SequenceSet {
-        let get_range = |bucket: &u64| SequenceRange::new(bucket * BUCKET_ENTRIES, (bucket + 1) * BUCKET_ENTRIES - 1);
-        self.examined.subtract(&self.pending_counts.keys().map(get_range).collect())
+    /// Notes that each citation of `sequences` has been added as pending.
+    pub(crate) fn add_examined(&mut self, sequences: SequenceRange) {
+        self.examined.insert(sequences);
+        self.checked.insert(sequences);
     }
+
+    /// Like [`Self::remove_pending`], for a citation that was not found to match.
+    pub(crate) fn remove_exception(&mut self, sequence: u64) {
+        self.doubtful.insert(get_bucket_range(sequence / BUCKET_ENTRIES));
+        self.remove_pending(sequence);
+    }
+
+    fn list_pending_buckets(&self) -> SequenceSet {
+        self.pending_counts.keys().copied().map(get_bucket_range).collect()
+    }
+
+    fn get_settled(&self) -> SequenceSet {
+        self.examined.subtract(&self.list_pending_buckets())
+    }
+
+    pub(crate) fn get_confirmed(&self) -> SequenceSet {
+        self.checked.subtract(&self.doubtful).subtract(&self.list_pending_buckets())
+    }
+}
+
+fn get_bucket_range(bucket: u64) -> SequenceRange {
+    SequenceRange::new(bucket * BUCKET_ENTRIES, bucket * BUCKET_ENTRIES + (BUCKET_ENTRIES - 1))
 }
 
 /// The progress of all streams.
@@ -98,6 +129,8 @@ impl Progress {
                 digests: DigestCache::default(),
                 clock: ClockMonitor::default(),
                 pending_counts: BTreeMap::new(),
+                checked: SequenceSet::default(),
+                doubtful: SequenceSet::default(),
                 branches: Vec::new(),
                 contested: SequenceSet::default(),
             });
@@ -127,10 +160,21 @@ impl Progress {
         }
     }
 
+    pub(crate) fn list_confirmed(&self) -> Confirmed {
+        self.sources.iter().map(|source| (source.stream, source.get_confirmed())).collect()
+    }
+
+    pub(crate) fn restore_confirmed(&mut self, confirmed: Confirmed) {
+        for (stream, sequences) in confirmed {
+            let index = self.get_index(stream) as usize;
+            self.sources[index].checked = sequences;
+        }
+    }
+
     /// Marks the entries that have pending citations as not examined.
     pub(crate) fn forget_unsettled(&mut self) {
         for source in &mut self.sources {
-            source.examined = source.get_settled();
+            (source.examined, source.checked) = (source.get_settled(), source.get_confirmed());
             source.pending_counts.clear();
             source.branches.clear();
         }

@@ -101,7 +101,25 @@ pub struct Stitcher {
     tasks: TaskGroup,
 }
 
+/// Tells which citations a node's stitcher has found to match.
+#[derive(Clone)]
+pub struct Verdicts(std::sync::Weak<Shared>);
+
+impl Verdicts {
+    /// Returns the entries of `stream`, as this node holds it, each of whose citations matched a stored entry.
+    /// The caller must then check that the stream has not forked.
+    pub fn list_confirmed_entries(&self, stream: &StreamKey) -> SequenceSet {
+        let list = |shared: Arc<Shared>| shared.progress.lock().get(stream).map(|source| source.get_confirmed());
+        self.0.upgrade().and_then(list).unwrap_or_default()
+    }
+}
+
 impl Stitcher {
+    /// Returns a handle on the verdicts.
+    pub fn get_verdicts(&self) -> Verdicts {
+        Verdicts(Arc::downgrade(&self.shared))
+    }
+
     /// Starts stitching the shards that this node is the primary of.
     pub fn start(
         platform: Platform,
@@ -226,15 +244,23 @@ impl Shared {
             file_system.create_directories(&directory).ok()?;
             let bytes = file_system.read_file(&directory.join(CHECKPOINT_FILE_NAME)).ok()?;
             let (body, checksum) = bytes.split_last_chunk()?;
-            (compute_checksum(body).to_le_bytes() == *checksum).then(|| postcard::from_bytes(body).ok())?
+            (compute_checksum(body).to_le_bytes() == *checksum).then_some(())?;
+            // Release 0.1.0 saved no confirmed entries.
+            let (checkpoint, rest) = postcard::take_from_bytes(body).ok()?;
+            Some((checkpoint, postcard::from_bytes(rest).unwrap_or_default()))
         };
-        if let Some(checkpoint) = self.platform.run_blocking(WorkClass::Disk, read).await {
-            self.progress.lock().merge_checkpoint(checkpoint);
+        if let Some((checkpoint, confirmed)) = self.platform.run_blocking(WorkClass::Disk, read).await {
+            let mut progress = self.progress.lock();
+            progress.merge_checkpoint(checkpoint);
+            progress.restore_confirmed(confirmed);
         }
     }
 
     pub(crate) async fn save_checkpoint(&self) {
-        let checkpoint = self.progress.lock().create_checkpoint();
+        let checkpoint = {
+            let progress = self.progress.lock();
+            (progress.create_checkpoint(), progress.list_confirmed())
+        };
         let (file_system, path) =
             (self.platform.file_system.clone(), self.options.directory.join(CHECKPOINT_FILE_NAME));
         let write = move || {

@@ -123,12 +123,12 @@ impl Shared {
                 let start = cited.partition_point(|(sequence, _)| *sequence < sequences.first);
                 let inside = cited[start..].iter().take_while(|(sequence, _)| *sequence <= sequences.last);
                 for ((sequence, digest), comparison) in inside.zip(&mut comparisons[start..]) {
-                    // An expired entry can no longer contradict a citation.
-                    if is_tombstone(&record)
-                        || record.get_token_digests().get((sequence - sequences.first) as usize)
-                            == Some(&digest.to_le_bytes())
+                    if record.get_token_digests().get((sequence - sequences.first) as usize)
+                        == Some(&digest.to_le_bytes())
                     {
                         *comparison = Comparison::Equal;
+                    } else if is_tombstone(&record) && *comparison != Comparison::Equal {
+                        *comparison = Comparison::Expired;
                     }
                 }
             }

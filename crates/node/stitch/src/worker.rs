@@ -309,6 +309,11 @@ impl Worker {
                     resolved_count += 1;
                     continue;
                 }
+                if comparison == Comparison::Expired {
+                    source.remove_exception(row.source_sequence);
+                    resolved_count += 1;
+                    continue;
+                }
                 let exception_count = self.exception_counts.entry(row.source_index).or_default();
                 if comparison == Comparison::Different && *exception_count < MAX_EXCEPTIONS_PER_SOURCE_AND_ROUND {
                     *exception_count += 1;
@@ -325,7 +330,9 @@ impl Worker {
         let mut reports = futures::stream::iter(exceptions).map(report).buffered(MAX_CONCURRENT_EXCEPTIONS);
         while let Some((row, result)) = reports.next().await {
             match result {
-                Ok(()) => shared.progress.lock().sources[row.source_index as usize].remove_pending(row.source_sequence),
+                Ok(()) => {
+                    shared.progress.lock().sources[row.source_index as usize].remove_exception(row.source_sequence)
+                }
                 Err(error) => {
                     tracing::debug!(%node, %error, "cannot classify a citation");
                     undecided.push(row);
@@ -445,7 +452,7 @@ impl Shared {
             }
             source.digests.insert(first_sequence, record.get_token_digests(), cache_capacity);
             source.head_boot = source.head_boot.max(summary.last.boot);
-            summary.range.sequences.intersect(&sequences).into_iter().for_each(|range| source.examined.insert(range));
+            summary.range.sequences.intersect(&sequences).into_iter().for_each(|range| source.add_examined(range));
             if let Some(cause) = source.clock.observe(summary, policy) {
                 let boot = summary.last.boot;
                 let detail =

@@ -216,6 +216,20 @@ impl Store {
         self.reader.read_metadata(stream, None, sequences, max_bytes).await
     }
 
+    /// Like [`Store::read_metadata`], for all records that overlap `selection`.
+    pub async fn read_selected_metadata(
+        &self,
+        stream: &StreamKey,
+        selection: SequenceSet,
+    ) -> Result<Vec<RecordMetadata>, StoreError> {
+        let reads = selection.get_ranges().iter().map(|&sequences| self.read_metadata(stream, sequences, usize::MAX));
+        let mut records =
+            Vec::from_iter(futures::future::try_join_all(reads).await?.into_iter().flat_map(|it| it.records));
+        records.sort_by_key(|record| record.summary.range);
+        records.dedup_by_key(|record| record.summary.range);
+        Ok(records)
+    }
+
     /// Returns the summary of each record that overlaps `sequences`.
     pub async fn read_summaries(
         &self,

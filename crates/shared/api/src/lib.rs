@@ -30,5 +30,6 @@ pub use client::{Client, Request, Transport};
 pub use config::{ClientConfig, ConfigError, find_line_number};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use reqwest::Method;
+pub use reqwest::header::HeaderMap;
 pub use response::Response;
 pub use secret::{Secret, read_secret_file, write_secret_file};

@@ -3,8 +3,6 @@
 //! The responses are sequences of [`Frame`]s. Only a client of the same release reads them.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use cbb_format::Hash;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -15,10 +13,8 @@ use crate::{ApiError, Method, Request, Response};
 pub const EXPORT_PLAN_PATH: &str = "/v1/export/plan";
 /// `POST` a [`QueryPlanRequest`].
 pub const QUERY_PLAN_PATH: &str = "/v1/query/plan";
-/// `POST` a [`PartRequest`].
+/// `POST` a [`Part::ticket`].
 pub const PART_PATH: &str = "/v1/export/part";
-/// `POST` a [`ManifestRequest`].
-pub const MANIFEST_PATH: &str = "/v1/export/manifest";
 /// The media type of a sequence of frames.
 pub const FRAMES_MEDIA_TYPE: &str = "application/vnd.cbb.frames";
 /// The lengths of a frame and of its attachment.
@@ -37,75 +33,47 @@ pub struct QueryPlanRequest {
     pub format: Option<QueryFormat>,
 }
 
-/// Asks for the sections that a ticket lists.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct PartRequest {
-    /// From a [`Part`].
-    pub ticket: Bytes,
-    /// The number of leading sections that the client already has.
-    pub skipped_count: usize,
-}
-
-/// Asks for the last section of a bundle.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ManifestRequest {
-    /// From [`Frame::ManifestTicket`].
-    pub ticket: Bytes,
-    /// One for each section, in the order of the file.
-    pub receipts: Vec<SectionReceipt>,
-}
-
-/// A node's statement that it encoded one section of a plan.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct SectionReceipt {
-    /// The section's number in the plan.
-    pub index: usize,
-    /// The section's digest.
-    pub digest: Hash,
-    /// Authenticates both, and the plan.
-    pub tag: Hash,
+/// The parameters of [`EXPORT_PLAN_PATH`].
+#[derive(Clone, Debug, Deserialize)]
+pub struct ExportPlanParameters {
+    /// Lets the node start the response before it knows the result.
+    #[serde(default)]
+    pub prefetch: bool,
 }
 
 /// Sections that one request fetches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
-    /// Lists the sections. Only nodes can read or make one.
+    /// Lists the sections. Only nodes can make one.
     pub ticket: Bytes,
     /// Their number.
     pub section_count: usize,
+    /// The base URLs of the replicas, the least loaded first. Any node can relay the sections.
+    pub urls: Vec<String>,
 }
 
-/// The parts of one replica.
+/// The sections that a plan lacks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReplicaParts {
-    /// The base URL of the replica, then those of others that hold its sections. Any node can relay them.
-    pub urls: Vec<String>,
-    /// The parts.
+pub struct PartList {
+    /// The base URL that the answering node advertises.
+    pub node_url: String,
+    /// In the order of a bundle.
     pub parts: Vec<Part>,
 }
 
 /// One element of a response. A plan has them in this order, and a part has only [`Frame::Section`]s.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame {
-    /// The sections that this response lacks.
-    Parts {
-        /// The base URL that the answering node advertises.
-        node_url: String,
-        /// Where to fetch them.
-        replicas: Vec<ReplicaParts>,
-    },
-    /// The registry section is attached.
-    Registry(SectionReceipt),
-    /// A robot's section is attached.
-    Section(SectionReceipt),
-    /// For an export: the section with the log proofs is attached.
-    Proofs(SectionReceipt),
-    /// Ends an export that has parts. The ticket of a [`ManifestRequest`] is attached.
-    ManifestTicket,
-    /// Ends any other export. The manifest section is attached.
-    Manifest,
-    /// Ends a query. The JSON of the node's claims is attached.
-    Claims,
+    /// Optional: parts that [`Frame::Parts`] will probably repeat. If the node then fails, [`Frame::End`] follows.
+    Prefetch(PartList),
+    /// After [`Frame::Prefetch`]: the response headers that describe the result.
+    Headers(Vec<(String, Bytes)>),
+    /// The parts of the result.
+    Parts(PartList),
+    /// A section is attached. Those of an export are in the order of the file, and a query's registry is its first.
+    Section,
+    /// For a query, the JSON of the node's claims is attached.
+    End,
 }
 
 impl Frame {
@@ -120,15 +88,9 @@ impl Frame {
     }
 }
 
-/// Creates a `POST` request whose body [`decode_request`] reads.
-pub fn encode_request(path: &str, body: &impl Serialize) -> Request {
-    let body = postcard::to_stdvec(body).expect("every length is known");
-    Request::new(Method::POST, path).with_body("application/octet-stream", body.into())
-}
-
-/// Reads the body of a [`PartRequest`] or a [`ManifestRequest`].
-pub fn decode_request<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
-    postcard::from_bytes(body).map_err(|error| format!("invalid request body: {error}"))
+/// Creates the request for the part of `ticket`.
+pub fn create_part_request(ticket: Bytes) -> Request {
+    Request::new(Method::POST, PART_PATH).with_body("application/octet-stream", ticket)
 }
 
 /// Splits a response into its frames.

@@ -85,6 +85,15 @@ impl Response {
         Self::start(self.headers.clone(), self.endpoint.clone(), convert(self))
     }
 
+    /// Returns a function that creates another response of the same node.
+    pub fn prepare_replacement<S>(&self) -> impl FnOnce(HeaderMap, S) -> Self + use<S>
+    where
+        S: Stream<Item = Result<Bytes, ApiError>> + Send + 'static,
+    {
+        let endpoint = self.endpoint.clone();
+        move |headers, body| Self::start(headers, endpoint, body)
+    }
+
     /// Interrupts a stalled body as soon as a health check of its node takes longer than `timeout`.
     pub fn with_health_timeout(self, timeout: Duration) -> Self {
         Self { health_timeout: Some(timeout), ..self }

@@ -46,11 +46,11 @@ fn list_payloads(cluster: &TestCluster, bundle: Bytes) -> BTreeSet<([u8; 32], Op
     answer.iter_by_chain().map(|event| (event.hash().0, reader.read(&event).unwrap().map(<[u8]>::to_vec))).collect()
 }
 
-async fn fetch_parts(client: &Client) -> (Vec<ReplicaParts>, FrameReader) {
-    let request = Request::post(EXPORT_PLAN_PATH, &ExportRequest::new(select_all()));
-    let mut reader = FrameReader::new(client.send_request(&request).await.unwrap());
-    let Frame::Parts { replicas, .. } = reader.read_frame().await.unwrap().0 else { panic!("the plan has no parts") };
-    (replicas, reader)
+async fn fetch_parts(client: &Client) -> Vec<Part> {
+    let request = ExportRequest::new(select_all());
+    let mut reader = FrameReader::new(client.send_request(&Request::post(EXPORT_PLAN_PATH, &request)).await.unwrap());
+    let Frame::Parts(list) = reader.read_frame().await.unwrap().0 else { panic!("the plan has no parts") };
+    list.parts
 }
 
 fn assert_same_lines(actual: &[u8], expected: &[u8], selection: &SelectionRequest) {
@@ -135,7 +135,7 @@ async fn node_renders_for_a_user_of_one_site_if_the_evidence_has_a_robot_of_anot
     for robot in &robots[8..] {
         cluster.run(&format!("robot move {robot} --site yard")).await.assert_success();
     }
-    // The second selection has those robots only as context, which is known only after the outlines.
+    // The second selection has those robots only as context, which is known only after the streams are planned.
     for selection in [select_all(), SelectionRequest { robots: robots[..8].to_vec(), ..select_all() }] {
         let Ok(QueryReply::Rendered(mut response)) = start_query(&alice, selection.clone(), QueryFormat::Json).await
         else {
@@ -147,12 +147,12 @@ async fn node_renders_for_a_user_of_one_site_if_the_evidence_has_a_robot_of_anot
 }
 
 /// Serves one address in front of `cluster`. It ends the first responses with parts early, within their second
-/// section, and refuses the first request for a manifest.
+/// section, and refuses the first request for a part.
 async fn start_cutting_proxy(cluster: &TestCluster, remaining_cuts: Arc<AtomicUsize>) -> Client {
     let client = cluster.nodes.client().clone();
     let has_refused = Arc::new(AtomicBool::new(false));
     let forward = async move |uri: axum::http::Uri, body: Bytes| {
-        if uri.path() == MANIFEST_PATH && !has_refused.swap(true, Ordering::Relaxed) {
+        if uri.path() == PART_PATH && !has_refused.swap(true, Ordering::Relaxed) {
             return Err(HttpError::new(ErrorCode::RateLimited, "retry later"));
         }
         let request = Request::new(cbb_api::Method::POST, uri.path()).with_body("application/json", body);
@@ -177,8 +177,8 @@ async fn export_resumes_when_a_replica_is_unreachable_paused_or_killed() {
     let (client, request) = (cluster.nodes.client().with_preferred_endpoint(0), ExportRequest::new(select_all()));
     let expected = list_payloads(&cluster, client.fetch_bytes(&Request::post(EXPORT_PATH, &request)).await.unwrap());
     assert!(expected.len() > 40_000 && expected.iter().all(|(_, payload)| payload.is_some()));
-    let replicas = fetch_parts(&client).await.0;
-    assert_eq!(BTreeSet::from_iter(replicas.iter().map(|replica| &replica.urls[0])).len(), 3);
+    let parts = fetch_parts(&client).await;
+    assert_eq!(BTreeSet::from_iter(parts.iter().map(|part| &part.urls[0])).len(), 3);
 
     let remaining_cuts = Arc::new(AtomicUsize::new(3));
     let proxy_client = start_cutting_proxy(&cluster, remaining_cuts.clone()).await;
@@ -191,18 +191,21 @@ async fn export_resumes_when_a_replica_is_unreachable_paused_or_killed() {
     assert!(payloads.len() == expected.len() && (2000..8000).contains(&payloads.difference(&expected).count()));
 
     for is_killed in [false, true] {
-        let mut response = start_export(&client, &request).await.unwrap();
-        let victim = usize::from(
-            response.endpoint().contains(&cluster.nodes.get_node_config(0).http.listen_address.to_string()),
-        );
-        // The preamble, and a section. The unread ones hold back the replicas.
-        let start = [response.read_chunk().await.unwrap().unwrap(), response.read_chunk().await.unwrap().unwrap()];
+        // The victim fails after the plan has given it parts, and a mock server repeats that plan.
+        let plan = client.fetch_bytes(&Request::post(EXPORT_PLAN_PATH, &request)).await.unwrap();
+        let url =
+            start_mock_server(|_| axum::Router::new().route(EXPORT_PLAN_PATH, axum::routing::post(async || plan)))
+                .await;
+        let mut config = ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
+        config.endpoints.insert(0, url);
+        let victim = 1;
         match is_killed {
             true => cluster.nodes.kill_node(victim).await.unwrap(),
             false => cluster.nodes.pause_node(victim).unwrap(),
         }
-        let bundle = [start.concat().into(), response.read_to_end().await.unwrap()].concat();
-        assert!(list_payloads(&cluster, bundle.into()) == expected);
+        assert!(
+            list_payloads(&cluster, fetch_bundle(&Client::new(&config).unwrap(), &request).await.unwrap()) == expected
+        );
         if !is_killed {
             cluster.nodes.resume_node(victim).unwrap();
         }
@@ -226,8 +229,7 @@ async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_o
     export.read_to_end().await.unwrap();
     assert_eq!(list_entries().await, entries);
 
-    let (replicas, mut plan) = fetch_parts(&alice).await;
-    let ticket = &replicas[0].parts[0].ticket;
+    let ticket = &fetch_parts(&alice).await[0].ticket;
     let list_refusals = async |client: &Client, request: &Request| {
         let mut codes = Vec::new();
         for index in 0..3 {
@@ -236,13 +238,12 @@ async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_o
         }
         codes
     };
-    let request_part = |ticket: Bytes| encode_request(PART_PATH, &PartRequest { ticket, skipped_count: 0 });
-    let request = &request_part(ticket.clone());
+    let request = &create_part_request(ticket.clone());
     assert_eq!(list_refusals(&alice, request).await, [None; 3]);
     let forbidden = [Some(ErrorCode::Forbidden); 3];
     let mut altered = ticket.to_vec();
     altered[ticket.len() / 2] ^= 1;
-    assert_eq!(list_refusals(&alice, &request_part(altered.into())).await, forbidden);
+    assert_eq!(list_refusals(&alice, &create_part_request(altered.into())).await, forbidden);
     for user in [
         "bob --role investigator --site depot",
         "alice --role investigator --site yard",
@@ -250,20 +251,6 @@ async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_o
     ] {
         assert_eq!(list_refusals(&create_client(user).await, request).await, forbidden, "{user}");
     }
-
-    // No node signs a manifest that lacks the parts.
-    let mut receipts = Vec::new();
-    let ticket = loop {
-        match plan.read_frame().await.unwrap() {
-            (Frame::Registry(receipt) | Frame::Proofs(receipt), _) => receipts.push(receipt),
-            (Frame::ManifestTicket, ticket) => break ticket,
-            _ => {}
-        }
-    };
-    assert_eq!(
-        list_refusals(&alice, &encode_request(MANIFEST_PATH, &ManifestRequest { ticket, receipts })).await,
-        forbidden
-    );
 
     let tokens = cluster.run("token list --format json").await.parse_json()["tokens"].take();
     for token in tokens.as_array().unwrap().iter().filter(|token| token["name"] == "alice") {

@@ -10,8 +10,8 @@ use crate::{BundleVersion, VerifyError};
 /// The first bytes of a bundle of any version.
 pub const MAGIC: &[u8] = b"cbb bundle\n";
 /// The kind and the length.
-const SECTION_PREFIX_BYTES: usize = 9;
-/// An export writes one section for each robot, or for about 400 KiB of a large one.
+pub(super) const SECTION_PREFIX_BYTES: usize = 9;
+/// An export writes one section for each robot, or for about 700 KiB of a large one.
 const MAX_SECTION_COUNT: usize = 1 << 22;
 /// The limit on a compressed block after decompression.
 const MAX_BLOCK_BYTES: usize = 256 << 20;
@@ -30,6 +30,8 @@ pub(super) enum SectionKind {
     Manifest = 4,
     /// The excerpts of one robot.
     Excerpts = 5,
+    /// Segments of one chain that a replica has signed.
+    Part = 6,
 }
 
 /// One encoded section of a bundle.

@@ -4,7 +4,7 @@
 //! The exporter asks the log for [`DecodedRobot::list_runs`], fetches
 //! [`DecodedRobot::list_leaf_remainders`], and then calls [`DecodedRobot::align_with_log`].
 
-use cbb_format::{ChainId, FormatError, Seal, SequenceRange, StreamClass, StreamKey};
+use cbb_format::{ChainId, FormatError, Seal, SequenceRange, StreamClass};
 use cbb_merkle::RangeLeaf;
 
 use super::log_junction::{LeafIndex, Run, get_class_code, get_leaf_sequences, get_min_receipt};
@@ -27,13 +27,8 @@ pub struct LogRange {
 impl DecodedRobot {
     /// Returns the runs for which a bundle needs proofs, as it does for each presence seal.
     pub fn list_runs(&self, header: &EvidenceHeader) -> Vec<LogRange> {
-        let runs = if self.is_accountable(header) { Run::list(&self.segments) } else { Vec::new() };
-        let runs = runs.iter().map(|run| LogRange { chain: run.chain, class: run.class, sequences: run.sequences });
-        let outlined_runs = self.get_outline().into_iter().flat_map(|outline| {
-            let StreamKey { chain, class, .. } = outline.stream;
-            outline.runs.iter().map(move |run| LogRange { chain, class, sequences: run.sequences })
-        });
-        runs.chain(outlined_runs).collect()
+        let runs = if self.is_accountable(header) { Run::list(self) } else { Vec::new() };
+        runs.iter().map(|run| LogRange { chain: run.chain, class: run.class, sequences: run.sequences }).collect()
     }
 
     /// Returns the entries between the end of each run and the end of the leaf that it ends in.
@@ -136,7 +131,7 @@ impl DecodedRobot {
     /// Returns whether a receipt was earlier than `leaves` allow.
     fn raise_receipts(&mut self, leaves: &[RangeLeaf]) -> bool {
         let mut changes = Vec::new();
-        for run in Run::list(&self.segments) {
+        for run in Run::list(self) {
             let matched = Vec::from_iter(leaves.iter().filter(|leaf| run.is_matched_by(leaf)));
             let leaf_index = LeafIndex::new(matched.iter().copied());
             for (&segment_index, loaded) in run.indexes.iter().zip(run.iter()) {
@@ -152,7 +147,23 @@ impl DecodedRobot {
         for &(segment_index, receipt_index, time) in &changes {
             self.segments[segment_index].receipts[receipt_index].received_at = time;
         }
-        !changes.is_empty()
+        self.raise_streamed_receipts(leaves) || !changes.is_empty()
+    }
+
+    /// Streamed entries have estimated times, so each may have its leaf's first receipt.
+    fn raise_streamed_receipts(&mut self, leaves: &[RangeLeaf]) -> bool {
+        let mut is_changed = false;
+        for (chain, skipped) in self.skipped.iter_mut().filter(|_| self.streamed.is_some()) {
+            let leaves = Vec::from_iter(leaves.iter().filter(|leaf| (leaf.chain, leaf.class) == (chain.0, 0)));
+            let leaf_index = LeafIndex::new(leaves.iter().copied());
+            for (receipt, _) in &mut skipped.receipts {
+                let time = leaf_index.find_leaves(receipt.sequence).map(|index| leaves[index].first_received_ns).max();
+                if let Some(time) = time.filter(|&time| time > receipt.received_at) {
+                    (receipt.received_at, is_changed) = (time, true);
+                }
+            }
+        }
+        is_changed
     }
 }
 

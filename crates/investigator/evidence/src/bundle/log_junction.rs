@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use cbb_format::{ChainId, Hash, Seal, SequenceRange, StreamClass};
+use cbb_format::{ChainId, Hash, Seal, SequenceRange, SequenceSet, StreamClass};
 use cbb_merkle::{LogProofs, LoggedRange, RangeLeaf};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::deadline::{is_run_late, is_witnessed_by};
 use crate::chain::{Branch, Position, find_entry};
@@ -121,11 +121,14 @@ pub(super) struct Run<'a> {
     /// Indexes into `all_segments`, in ascending order of last sequence.
     pub indexes: Vec<usize>,
     all_segments: &'a [LoadedSegment],
+    /// The streamed entries of the chain, which link some of the segments.
+    streamed: Option<&'a SequenceSet>,
 }
 
 impl<'a> Run<'a> {
-    /// Groups `segments` so that the last hash of each run commits to all of the run's entries.
-    pub fn list(segments: &'a [LoadedSegment]) -> Vec<Self> {
+    /// Groups the segments of `robot` so that the last hash of each run commits to all of the run's entries.
+    pub fn list(robot: &'a DecodedRobot) -> Vec<Self> {
+        let segments = &robot.segments;
         let mut indexes: Vec<usize> = (0..segments.len()).collect();
         indexes.sort_by_key(|&index| {
             (segments[index].segment.chain, segments[index].class, segments[index].segment.sequences.last)
@@ -149,11 +152,26 @@ impl<'a> Run<'a> {
                     sequences: segment.sequences,
                     indexes: vec![index],
                     all_segments: segments,
+                    streamed: robot
+                        .get_streamed()
+                        .filter(|it| it.stream.chain == segment.chain)
+                        .map(|it| &it.sequences),
                 }),
             }
         }
         runs.iter_mut().for_each(|run| run.indexes.reverse());
         runs.reverse();
+        runs.dedup_by(|next, run| {
+            let (first, last) = (run.sequences.last + 1, next.sequences.first.saturating_sub(1));
+            let is_streamed =
+                |streamed: &SequenceSet| first <= last && streamed.covers(SequenceRange::new(first, last));
+            let is_linked = next.chain == run.chain && run.streamed.is_some_and(is_streamed);
+            if is_linked {
+                run.sequences.last = next.sequences.last;
+                run.indexes.append(&mut next.indexes);
+            }
+            is_linked
+        });
         runs
     }
 
@@ -167,9 +185,9 @@ impl<'a> Run<'a> {
         let start = self.indexes.partition_point(|&index| segments[index].segment.sequences.last < leaf.last_sequence);
         (leaf.chain, leaf.class) == (self.chain.0, get_class_code(self.class))
             && self.sequences.contains(leaf.last_sequence)
-            && self.indexes[start..]
-                .iter()
-                .any(|&index| segments[index].commits_to(leaf.last_sequence, Hash(leaf.last_hash)))
+            && (self.streamed.is_some_and(|streamed| streamed.contains(leaf.last_sequence))
+                || (self.indexes[start..].iter())
+                    .any(|&index| segments[index].commits_to(leaf.last_sequence, Hash(leaf.last_hash))))
     }
 }
 
@@ -186,10 +204,6 @@ pub(super) fn check_ranges(answer: &Answer, logged: &[LoggedRange]) -> Result<Ve
     let mut statuses = Vec::new();
     for (robot_index, robot) in answer.robots.iter().enumerate() {
         let logged = by_robot.remove(&robot_index).unwrap_or_default();
-        if let Some(outline) = robot.get_outline() {
-            statuses.extend(outline.runs.iter().map(|run| run.get_status(robot, outline.stream.chain, &logged)));
-            continue;
-        }
         logged.iter().try_for_each(|range| check_leaf(robot, &range.leaf))?;
         for seal in robot.list_standalone_seals() {
             let sequences = SequenceRange::new(seal.body.sequence, seal.body.sequence);
@@ -203,52 +217,12 @@ pub(super) fn check_ranges(answer: &Answer, logged: &[LoggedRange]) -> Result<Ve
             statuses.push(status);
         }
         if robot.is_accountable(&answer.header) {
-            for run in Run::list(&robot.segments) {
+            for run in Run::list(robot) {
                 statuses.push(check_run(&answer.header, robot, &run, &logged)?);
             }
         }
     }
     Ok(statuses)
-}
-
-/// A run of an outline, as it was checked against its leaves.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct OutlinedRun {
-    pub sequences: SequenceRange,
-    is_logged: bool,
-    received_at: Option<i64>,
-}
-
-impl OutlinedRun {
-    /// The run counts as witnessed once all of its leaves are.
-    fn get_status(&self, robot: &DecodedRobot, chain: ChainId, logged: &[&LoggedRange]) -> RangeStatus {
-        let mut leaves: BTreeMap<SequenceRange, Vec<&LoggedRange>> = BTreeMap::new();
-        logged.iter().for_each(|range| leaves.entry(get_leaf_sequences(&range.leaf)).or_default().push(range));
-        leaves.retain(|sequences, _| self.is_logged && sequences.intersect(&self.sequences).is_some());
-        let statuses = leaves.values().map(|ranges| create_status(robot, chain, self.sequences, ranges));
-        let status =
-            statuses.reduce(RangeStatus::require).unwrap_or_else(|| create_status(robot, chain, self.sequences, &[]));
-        RangeStatus { received_at: self.received_at, ..status }
-    }
-}
-
-/// Checks the runs of `robot` against `leaves`, whose inclusion in the log is checked later.
-pub(crate) fn outline_runs(
-    header: &EvidenceHeader,
-    robot: &DecodedRobot,
-    leaves: &[RangeLeaf],
-) -> Result<Vec<OutlinedRun>, VerifyError> {
-    leaves.iter().try_for_each(|leaf| check_leaf(robot, leaf))?;
-    let logged = Vec::from_iter(leaves.iter().map(|&leaf| LoggedRange {
-        leaf,
-        logged_at_ns: 0,
-        attestation: Default::default(),
-    }));
-    let outline_run = |run: Run<'_>| {
-        let RangeStatus { is_logged, received_at, .. } = check_run(header, robot, &run, &Vec::from_iter(&logged))?;
-        Ok(OutlinedRun { sequences: run.sequences, is_logged, received_at })
-    };
-    Run::list(&robot.segments).into_iter().map(outline_run).collect()
 }
 
 impl Answer {
@@ -261,12 +235,7 @@ impl Answer {
         proofs.retain_leaves(|leaf| {
             self.table.find_robot(&ChainId(leaf.chain)).is_some_and(|index| {
                 let robot = &self.robots[index];
-                match robot.get_outline() {
-                    Some(outline) => {
-                        outline.stream.chain.0 == leaf.chain && outline.sequences.overlaps(get_leaf_sequences(leaf))
-                    }
-                    None => has_seal_in(robot, leaf) || (is_accountable[index] && has_entry_of(robot, leaf)),
-                }
+                has_seal_in(robot, leaf) || (is_accountable[index] && has_entry_of(robot, leaf))
             })
         });
     }
@@ -276,6 +245,8 @@ fn has_entry_of(robot: &DecodedRobot, leaf: &RangeLeaf) -> bool {
     let count_before = |branch: &Branch, end: u64| branch.entries.partition_point(|entry| entry.sequence < end);
     let mut branches = robot.branches.iter().filter(|branch| branch.chain.0 == leaf.chain);
     branches.any(|it| count_before(it, leaf.first_sequence) < count_before(it, leaf.last_sequence.saturating_add(1)))
+        || (robot.get_streamed())
+            .is_some_and(|it| it.stream.chain.0 == leaf.chain && it.sequences.overlaps(get_leaf_sequences(leaf)))
 }
 
 fn has_seal_in(robot: &DecodedRobot, leaf: &RangeLeaf) -> bool {
@@ -336,6 +307,12 @@ fn check_run(
             }
         }
     }
+    for receipt in
+        robot.iter_streamed_receipts().filter(|it| run.streamed.is_some() && run.sequences.contains(it.sequence))
+    {
+        groups.push(leaf_index.find_leaves(receipt.sequence).map(|index| matched[index]).collect());
+    }
+    groups.dedup();
     let parts = groups.iter().map(|group| create_status(robot, run.chain, run.sequences, group));
     let status = parts.fold(create_status(robot, run.chain, run.sequences, &at_end), RangeStatus::require);
     Ok(RangeStatus { is_late: status.is_late || is_run_late(header, robot, run, &matched, &at_end), ..status })

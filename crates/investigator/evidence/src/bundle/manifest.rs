@@ -7,7 +7,7 @@ use cbb_format::{FormatError, Hash, PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use super::container::{Section, SectionKind};
-use crate::{AnswerSummary, Reason, TrustRoot, VerifyError};
+use crate::{Answer, AnswerSummary, Reason, TrustRoot, VerifyError};
 
 const SIGNATURE_DOMAIN: &[u8] = b"cbb manifest v1\0";
 
@@ -52,8 +52,10 @@ pub struct Claims {
     pub incomplete: Vec<(String, Reason)>,
     /// The selected robots, sorted.
     pub selected: Vec<String>,
-    /// The number of events in the result, without context.
-    pub event_count: usize,
+    /// The number of events in the result, without context. It is absent if some are streamed: their metadata
+    /// cannot tell every system entry from an event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub event_count: Option<usize>,
 }
 
 impl Claims {
@@ -66,8 +68,15 @@ impl Claims {
             covered: summary.covered.clone(),
             incomplete,
             selected: summary.selected.clone(),
-            event_count: summary.event_count,
+            event_count: Some(summary.event_count),
         }
+    }
+
+    /// Returns the claims that a node can make about `answer`.
+    pub fn from_answer(answer: &Answer) -> Self {
+        let is_counted = answer.get_robots().iter().all(|robot| robot.get_streamed().is_none());
+        let claims = Self::new(answer.get_summary());
+        Self { event_count: claims.event_count.filter(|_| is_counted), ..claims }
     }
 
     /// Returns the claims of a release that did not know `reason`.
@@ -84,7 +93,11 @@ impl Claims {
         compare_lists("list of covered robots", &self.covered, &recomputed.covered)?;
         compare_lists("list of incomplete robots", &self.incomplete, &recomputed.incomplete)?;
         compare_lists("list of selected robots", &self.selected, &recomputed.selected)?;
-        compare_lists("event count", &[self.event_count], &[recomputed.event_count])
+        compare_lists(
+            "event count",
+            self.event_count.or(recomputed.event_count).as_slice(),
+            recomputed.event_count.as_slice(),
+        )
     }
 }
 
@@ -116,7 +129,10 @@ pub struct Manifest {
     pub export: ExportInfo,
     /// The recorder's answer.
     pub claims: Claims,
-    /// The SHA-256 digest of each preceding section, in order.
+    /// The id of each part section, in order. They come first, and have their own signatures.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parts: Vec<Hash>,
+    /// The SHA-256 digest of each other preceding section, in order.
     pub sections: Vec<Hash>,
 }
 

@@ -39,7 +39,7 @@ pub(super) fn rebatch_segments(
     let withheld = Vec::from_iter(segments.iter().map(|loaded| list_withheld(answer, robot_index, loaded, redaction)));
     let parts = segments.iter().zip(&withheld).map(|(loaded, withheld)| {
         let (segment, decoded) = (&loaded.segment, &loaded.decoded);
-        Part {
+        SourceSegment {
             segment,
             clocks: [0, decoded.get_entry_count() - 1].map(|row| decoded.get_header(row).into()),
             starts_boot: decoded.get_entry(0).event_type() == system::BOOT,
@@ -57,13 +57,13 @@ pub(super) fn rebatch_segments(
         let is_single_branch = parts.iter().all(|part| part.is_mergeable);
         let held = SequenceSet::from_iter(parts.iter().filter(|_| is_single_branch).map(|part| part.segment.sequences));
         let withheld = SequenceSet::from_iter(parts.iter().flat_map(|part| part.withheld.get_ranges()).copied());
-        output.extend(write_parts(parts, &list_undisclosed(&held, &withheld, &list_boot_starts(robot)))?);
+        output.extend(write_segments(parts, &list_undisclosed(&held, &withheld, &list_boot_starts(robot)))?);
     }
     Ok(output)
 }
 
 /// A segment on its way into a bundle.
-pub(super) struct Part<'a> {
+pub(super) struct SourceSegment<'a> {
     pub segment: &'a Segment,
     /// The clocks of its first and last entry.
     pub clocks: [ClockReading; 2],
@@ -79,7 +79,7 @@ pub(super) struct Part<'a> {
 }
 
 /// Returns the first sequence of each loaded boot.
-pub(crate) fn list_boot_starts(robot: &DecodedRobot) -> SequenceSet {
+fn list_boot_starts(robot: &DecodedRobot) -> SequenceSet {
     let pairs = robot.branches.iter().flat_map(|branch| branch.entries.windows(2));
     let starts = pairs.filter(|pair| pair[0].boot != pair[1].boot).map(|pair| pair[1].sequence);
     starts.map(|sequence| SequenceRange::new(sequence, sequence)).collect()
@@ -125,8 +125,8 @@ pub(super) fn collect_sequences(mut first: u64, flags: impl Iterator<Item = bool
 
 /// Encodes the ascending `parts`, without any seed that salts an entry in `undisclosed`. With
 /// the digest that another bundle has of that entry, the seed would allow guessing its payload.
-pub(super) fn write_parts(
-    mut parts: &[Part<'_>],
+pub(super) fn write_segments(
+    mut parts: &[SourceSegment<'_>],
     undisclosed: &SequenceSet,
 ) -> Result<Vec<EvidenceSegment>, FormatError> {
     let concealed = &widen_to_salt_runs(undisclosed.get_ranges());
@@ -135,24 +135,17 @@ pub(super) fn write_parts(
         let group = parts.split_off(..count_mergeable(parts)).expect("the count is at most the length");
         let is_unchanged = group.len() == 1 && !concealed.overlaps(first.segment.sequences);
         let bytes = if is_unchanged { first.segment.get_bytes().clone() } else { writer.encode(group, concealed)? };
-        let mut earlier_receipts: Vec<_> = group.iter().flat_map(|part| part.receipts).copied().collect();
-        let last_receipt = earlier_receipts.pop_if(|it| it.sequence == group[group.len() - 1].segment.sequences.last);
-        segments.push(EvidenceSegment {
-            bytes,
-            received_at: last_receipt.map_or(i64::MAX, |receipt| receipt.received_at),
-            earlier_receipts,
-            class: first.class,
-            is_saved: first.is_saved,
-            attested_time: None,
-        });
+        let receipts = group.iter().flat_map(|part| part.receipts).copied().collect();
+        let segment = EvidenceSegment::with_receipts(bytes, group[group.len() - 1].segment.sequences.last, receipts);
+        segments.push(EvidenceSegment { class: first.class, is_saved: first.is_saved, ..segment });
     }
     Ok(segments)
 }
 
 /// Returns how many of the leading `parts` form one segment.
-fn count_mergeable(parts: &[Part<'_>]) -> usize {
+fn count_mergeable(parts: &[SourceSegment<'_>]) -> usize {
     let is_mergeable =
-        |part: &Part<'_>| part.is_mergeable && part.segment.get_uncompressed_length() < LARGE_SEGMENT_BYTES;
+        |part: &SourceSegment<'_>| part.is_mergeable && part.segment.get_uncompressed_length() < LARGE_SEGMENT_BYTES;
     let first = parts[0].segment;
     let (mut length, mut seal_count) = (first.get_uncompressed_length(), first.seals.len());
     let continuing = parts.windows(2).take_while(|pair| {
@@ -173,7 +166,7 @@ fn count_mergeable(parts: &[Part<'_>]) -> usize {
 }
 
 /// Returns whether the format's order rules, which apply within a segment, hold across the boundary.
-fn is_in_order(previous: &Part<'_>, next: &Part<'_>) -> bool {
+fn is_in_order(previous: &SourceSegment<'_>, next: &SourceSegment<'_>) -> bool {
     let (last, first) = (previous.clocks[1], next.clocks[0]);
     last.boot == first.boot && last.hlc < first.hlc && last.monotonic_time <= first.monotonic_time && !next.starts_boot
 }
@@ -185,7 +178,7 @@ struct GroupWriter {
 }
 
 impl GroupWriter {
-    fn encode(&mut self, group: &[Part<'_>], concealed: &SequenceSet) -> Result<Bytes, FormatError> {
+    fn encode(&mut self, group: &[SourceSegment<'_>], concealed: &SequenceSet) -> Result<Bytes, FormatError> {
         let first = group[0].segment;
         if group.len() == 1 && !group[0].withheld.overlaps(first.sequences) {
             return self.builder.conceal_seeds(first, concealed, &mut self.scratch);

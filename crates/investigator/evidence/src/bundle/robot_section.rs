@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::container::{Section, SectionKind, get_body, read_compressed, write_compressed};
 use super::log_junction::get_class_code;
+use super::part::{PartReader, PartReceipts};
 use crate::{Evidence, EvidenceHeader, EvidenceSegment, FindingRecord, Interval, Receipt, RobotEvidence, RobotRecord};
 
 const SEGMENTS_FIELD: &str = "a segments section";
@@ -33,9 +34,7 @@ pub(super) fn encode_segments(robot_index: usize, segments: &[EvidenceSegment]) 
             output.put_varint(segment.earlier_receipts.len() as u64);
             let mut previous = Receipt { sequence: 0, received_at: segment.received_at };
             for &receipt in &segment.earlier_receipts {
-                output.put_varint(receipt.sequence.wrapping_sub(previous.sequence));
-                output.put_zigzag(receipt.received_at.wrapping_sub(previous.received_at));
-                previous = receipt;
+                previous = receipt.write_after(previous, output);
             }
             output.put_varint(segment.bytes.len() as u64);
             output.put_slice(&segment.bytes);
@@ -43,11 +42,16 @@ pub(super) fn encode_segments(robot_index: usize, segments: &[EvidenceSegment]) 
     })
 }
 
-/// Returns the index of the robot of a `section` of segments or excerpts, and those.
-pub(super) fn decode_robot_section(section: &Bytes, robot_count: usize) -> Result<RobotSegments, FormatError> {
-    match get_body(section, SectionKind::Excerpts) {
-        Ok(body) => decode_excerpts(&body, robot_count),
-        Err(_) => decode_segments(&get_body(section, SectionKind::Segments)?, robot_count),
+/// Returns the index of the robot of a `section` of segments or excerpts, or of a part section, and its segments.
+pub(super) fn decode_robot_section(
+    section: &Bytes,
+    robot_count: usize,
+    parts: &PartReader,
+) -> Result<RobotSegments, FormatError> {
+    match [SectionKind::Excerpts, SectionKind::Part].map(|kind| get_body(section, kind)) {
+        [Ok(body), _] => decode_excerpts(&body, robot_count),
+        [_, Ok(body)] => parts.decode_section(&body),
+        _ => decode_segments(&get_body(section, SectionKind::Segments)?, robot_count),
     }
 }
 
@@ -63,8 +67,7 @@ fn decode_segments(body: &Bytes, robot_count: usize) -> Result<RobotSegments, Fo
         let mut earlier_receipts = Vec::new();
         let mut receipt = Receipt { sequence: 0, received_at };
         for _ in 0..reader.read_count("receipt count", MAX_SEGMENT_ENTRIES)? {
-            receipt.sequence = receipt.sequence.wrapping_add(reader.read_varint()?);
-            receipt.received_at = receipt.received_at.wrapping_add(reader.read_zigzag()?);
+            receipt = Receipt::read_after(receipt, &mut reader)?;
             earlier_receipts.push(receipt);
         }
         let length = reader.read_count("segment length in bytes", MAX_SEGMENT_BYTES)?;
@@ -113,6 +116,8 @@ fn read_robot_index(reader: &mut Reader<'_>, robot_count: usize) -> Result<usize
 struct RegistryDocument {
     header: EvidenceHeader,
     robots: Vec<RobotDocument>,
+    #[serde(default, skip_serializing_if = "PartReceipts::is_empty")]
+    part_receipts: PartReceipts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,7 +140,11 @@ fn deserialize_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Opt
 }
 
 /// Encodes everything of the evidence except its segments.
-pub(super) fn encode_registry(header: &EvidenceHeader, robots: &[RobotEvidence]) -> Section {
+pub(super) fn encode_registry(
+    header: &EvidenceHeader,
+    robots: &[RobotEvidence],
+    part_receipts: PartReceipts,
+) -> Section {
     let encode_seal = |seal: &Seal| {
         let mut bytes = Vec::new();
         seal.write(&mut bytes);
@@ -150,13 +159,13 @@ pub(super) fn encode_registry(header: &EvidenceHeader, robots: &[RobotEvidence])
         findings: robot.findings.clone(),
         indexed_absence: robot.indexed_absence,
     });
-    let document = RegistryDocument { header: header.clone(), robots: robots.collect() };
+    let document = RegistryDocument { header: header.clone(), robots: robots.collect(), part_receipts };
     let json = serde_json::to_vec(&document).expect("the document has only string keys");
     Section::new(SectionKind::Registry, 0, |output| write_compressed(&json, output))
 }
 
 /// Decodes the `body` of the registry section into evidence without segments.
-pub(super) fn decode_registry(body: &[u8]) -> Result<Evidence, FormatError> {
+pub(super) fn decode_registry(body: &[u8]) -> Result<(Evidence, PartReader), FormatError> {
     let json = read_compressed(REGISTRY_FIELD, body)?;
     let document: RegistryDocument =
         serde_json::from_slice(&json).map_err(|error| FormatError::malformed(REGISTRY_FIELD, error))?;
@@ -189,5 +198,7 @@ pub(super) fn decode_registry(body: &[u8]) -> Result<Evidence, FormatError> {
             findings,
         })
     });
-    Ok(Evidence { robots: robots.collect::<Result<_, FormatError>>()?, header: document.header })
+    let robots = robots.collect::<Result<Vec<_>, FormatError>>()?;
+    let parts = PartReader::new(&document.part_receipts, &robots)?;
+    Ok((Evidence { robots, header: document.header }, parts))
 }

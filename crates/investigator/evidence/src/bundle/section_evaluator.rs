@@ -7,6 +7,7 @@ use cbb_format::Segment;
 
 use super::Claims;
 use super::container::{SectionKind, get_body};
+use super::part::PartReader;
 use super::robot_section::{decode_registry, decode_robot_section};
 use crate::{Answer, DecodeOptions, Evidence, Executor, SegmentBatch, VerifyError, assemble, decode_robot};
 
@@ -18,6 +19,7 @@ const MAX_KEPT_BYTES: usize = 128 << 20;
 pub struct SectionEvaluator {
     /// Has no segments.
     evidence: Evidence,
+    parts: PartReader,
     options: DecodeOptions,
     /// The uncompressed size of the sections so far.
     decoded_bytes: AtomicUsize,
@@ -33,14 +35,14 @@ pub struct DecodedSection {
 impl SectionEvaluator {
     /// Starts with the result of [`encode_query_registry_section`](crate::encode_query_registry_section).
     pub fn new(registry_section: &Bytes, options: DecodeOptions) -> Result<Self, VerifyError> {
-        let evidence = decode_registry(&get_body(registry_section, SectionKind::Registry)?)?;
-        Ok(Self { evidence, options, decoded_bytes: AtomicUsize::new(0) })
+        let (evidence, parts) = decode_registry(&get_body(registry_section, SectionKind::Registry)?)?;
+        Ok(Self { evidence, parts, options, decoded_bytes: AtomicUsize::new(0) })
     }
 
     /// Decodes a robot's `section` on the calling thread.
     pub fn decode_section(&self, section: &Bytes) -> Result<DecodedSection, VerifyError> {
         let Evidence { header, robots } = &self.evidence;
-        let (robot_index, segments) = decode_robot_section(section, robots.len())?;
+        let (robot_index, segments) = decode_robot_section(section, robots.len(), &self.parts)?;
         let parsed = segments.iter().filter_map(|segment| Segment::parse(segment.bytes.clone()).ok());
         let byte_count: usize = parsed.map(|segment| segment.get_uncompressed_length()).sum();
         let has_room = self.decoded_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count <= MAX_KEPT_BYTES;

@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use cbb_crypto::sha256;
-use cbb_format::{FormatError, PublicKey};
+use cbb_format::{FormatError, Hash, PublicKey};
 use cbb_merkle::{LogPolicy, LogProofs};
 
-use super::container::{SectionKind, pop_body, read_compressed, split_sections};
+use super::container::{SectionKind, get_body, pop_body, read_compressed, split_sections};
 use super::log_junction::check_ranges;
+use super::part::verify_part;
 use super::robot_section::{decode_registry, decode_robot_section};
 use super::roster::check_rosters;
 use super::{Claims, Manifest, RangeStatus, RosterStatus};
@@ -48,14 +49,22 @@ pub fn read_bundle(
 ) -> Result<BundleContents, VerifyError> {
     let (version, mut sections) = split_sections(file)?;
     let (manifest, signer) = Manifest::verify(&pop_body(&mut sections, SectionKind::Manifest)?, trust_root)?;
-    let digests = executor.map(sections.iter().collect(), |section| sha256(&[section]));
-    if digests != manifest.sections {
-        let index = digests.iter().zip(&manifest.sections).take_while(|(actual, expected)| actual == expected).count();
+    let expected = manifest.parts.iter().chain(&manifest.sections);
+    let is_authentic = |(index, (section, expected)): (usize, (&Bytes, &Hash))| match index < manifest.parts.len() {
+        true => version > BundleVersion::V1 && verify_part(section, expected, &signer),
+        false => get_body(section, SectionKind::Part).is_err() && sha256(&[section]) == *expected,
+    };
+    let flags = executor.map(sections.iter().zip(expected.clone()).enumerate().collect(), is_authentic);
+    let index = flags.iter().take_while(|&&is_authentic| is_authentic).count();
+    if index < sections.len().max(expected.count()) {
         return Err(VerifyError::SectionMismatch { index });
+    }
+    if manifest.parts.is_empty() && manifest.claims.event_count.is_none() {
+        return Err(FormatError::malformed("the manifest", "missing field `event_count`").into());
     }
     let log_proofs =
         LogProofs::decode(&read_compressed("the log proofs", &pop_body(&mut sections, SectionKind::LogProofs)?)?)?;
-    let mut evidence = decode_registry(&pop_body(&mut sections, SectionKind::Registry)?)?;
+    let (mut evidence, parts) = decode_registry(&pop_body(&mut sections, SectionKind::Registry)?)?;
     if evidence.header.version != version {
         return Err(FormatError::malformed("the file", "its version byte differs from the signed version").into());
     }
@@ -65,8 +74,8 @@ pub fn read_bundle(
     if evidence.robots.iter().any(|robot| robot.indexed_absence.is_some()) {
         return Err(FormatError::malformed("the registry section", "unknown field `indexed_absence`").into());
     }
-    for section in &sections {
-        let (robot_index, segments) = decode_robot_section(section, evidence.robots.len())?;
+    let robot_count = evidence.robots.len();
+    for (robot_index, segments) in executor.try_map(sections, |it| decode_robot_section(&it, robot_count, &parts))? {
         evidence.robots[robot_index].segments.extend(segments);
     }
     Ok(BundleContents { evidence, log_proofs, manifest, signer })

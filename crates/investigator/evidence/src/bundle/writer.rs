@@ -5,6 +5,7 @@ use cbb_format::{Hash, SigningKey};
 use cbb_merkle::LogProofs;
 
 use super::container::{Section, SectionKind, get_preamble, write_compressed};
+use super::part::encode_part_receipts;
 use super::rebatch::rebatch_segments;
 use super::robot_section::{encode_excerpts, encode_registry, encode_segments};
 use super::{BundleContents, BundleVersion, Claims, ExportInfo, Manifest, Redaction};
@@ -56,7 +57,7 @@ fn encode_answer_registry(answer: &Answer, has_index: bool) -> Section {
         findings: robot.findings.clone(),
         ..RobotEvidence::new(robot.record.clone())
     });
-    encode_registry(&answer.header, &robots.collect::<Vec<_>>())
+    encode_registry(&answer.header, &robots.collect::<Vec<_>>(), encode_part_receipts(&answer.robots))
 }
 
 /// Encodes the proofs from the transparency log.
@@ -64,11 +65,12 @@ pub fn encode_proofs_section(log_proofs: &LogProofs) -> Section {
     Section::new(SectionKind::LogProofs, 0, |output| write_compressed(&log_proofs.encode(), output))
 }
 
-/// Produces a bundle in pieces: [`start`](Self::start), [`add`](Self::add) for each robot's sections
-/// in any order, then for the registry and then for the proofs, and [`finish`](Self::finish). The
+/// Produces a bundle in pieces: [`start`](Self::start), the part sections, [`add`](Self::add) for each robot's
+/// sections in any order, then for the registry and then for the proofs, and [`finish`](Self::finish). The
 /// bundle is their concatenation.
 #[derive(Debug, Default)]
 pub struct BundleWriter {
+    part_ids: Vec<Hash>,
     digests: Vec<Hash>,
 }
 
@@ -76,6 +78,11 @@ impl BundleWriter {
     /// Creates a writer.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Creates the writer of a bundle that starts with the part sections `part_ids`.
+    pub fn with_parts(part_ids: Vec<Hash>) -> Self {
+        Self { part_ids, digests: Vec::new() }
     }
 
     /// Returns the first bytes of the bundle.
@@ -92,13 +99,13 @@ impl BundleWriter {
     /// Returns the last bytes of the bundle. `export.redaction` must be the one that the sections
     /// were encoded with.
     pub fn finish(self, answer: &Answer, export: ExportInfo, key: &SigningKey) -> Bytes {
-        Manifest { sections: self.digests, ..Manifest::new(answer, export) }.sign(key).bytes
+        Manifest { parts: self.part_ids, sections: self.digests, ..Manifest::new(answer, export) }.sign(key).bytes
     }
 }
 
 impl Manifest {
     /// Creates the manifest of `answer`, with no sections.
-    pub fn new(answer: &Answer, mut export: ExportInfo) -> Self {
+    fn new(answer: &Answer, mut export: ExportInfo) -> Self {
         let withheld = answer.withheld.iter().map(|&id| answer.get_event_by_id(id));
         // A verifier also lists the retained entries that a site scope has hidden.
         for name in withheld.filter(|it| it.is_listed() || it.is_retained()).map(|it| it.robot().to_owned()) {
@@ -112,7 +119,7 @@ impl Manifest {
                 export.redaction.types.push(event.event_type().to_owned());
             }
         }
-        Self { export, claims: Claims::new(answer.get_summary()), sections: Vec::new() }
+        Self { export, claims: Claims::from_answer(answer), parts: Vec::new(), sections: Vec::new() }
     }
 }
 
@@ -142,8 +149,9 @@ pub fn write_unchecked_bundle(contents: &BundleContents, key: &SigningKey) -> Ve
     let mut pieces = vec![get_preamble(evidence.header.version)];
     let sections =
         evidence.robots.iter().enumerate().filter_map(|(index, robot)| encode_section(index, &robot.segments));
-    let last_sections = [encode_registry(&evidence.header, &evidence.robots), encode_proofs_section(log_proofs)];
+    let last_sections =
+        [encode_registry(&evidence.header, &evidence.robots, Default::default()), encode_proofs_section(log_proofs)];
     pieces.extend(sections.chain(last_sections).map(|section| writer.add(section)));
-    pieces.push(Manifest { sections: writer.digests, ..manifest.clone() }.sign(key).bytes);
+    pieces.push(Manifest { parts: Vec::new(), sections: writer.digests, ..manifest.clone() }.sign(key).bytes);
     pieces.concat()
 }

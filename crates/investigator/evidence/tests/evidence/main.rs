@@ -4,7 +4,7 @@ mod bundle;
 mod evaluation;
 mod incident;
 mod location;
-mod outline;
+mod parts;
 mod random_fleet;
 mod recorder;
 mod robot;

@@ -132,7 +132,7 @@ fn check_seed(seed: u64, has_faulty_clocks: bool) {
         assert_eq!((bundle.answer.get_summary(), to_json(&bundle.answer)), (answer.get_summary(), to_json(&answer)));
         let witnessed = export_witnessed(&robots, selection);
         check_answer(&verify(&witnessed, 2).unwrap().answer, &robots, &events);
-        crate::outline::check_outlined_export(&robots, &witnessed, seed);
+        crate::parts::check_streamed_export(&robots, &witnessed, seed);
     }
 }
 

@@ -87,17 +87,6 @@ impl DecodedSegment {
         segment.decompress_payloads(&mut self.payload_bytes)
     }
 
-    /// Like [`Self::decode_headers`], for a segment that has been verified before. An entry with a
-    /// seal gets the hash that the seal states, and any other gets [`Hash::ZERO`].
-    pub fn decode_sealed_headers(&mut self, segment: &Segment) -> Result<(), FormatError> {
-        self.decode_headers(segment)?;
-        self.hashes.resize(self.rows.len(), Hash::ZERO);
-        for seal in &segment.seals {
-            self.hashes[(seal.body.sequence - segment.sequences.first) as usize] = seal.body.hash;
-        }
-        Ok(())
-    }
-
     /// Decodes only the headers. Entries then have empty payloads and no hashes.
     pub fn decode_headers(&mut self, segment: &Segment) -> Result<(), FormatError> {
         (self.chain, self.previous_hash) = (segment.chain, segment.previous_hash);

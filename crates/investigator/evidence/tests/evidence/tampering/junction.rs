@@ -85,7 +85,12 @@ impl Suite {
             replace_seal(last, None);
             contents.evidence.robots[FORKLIFT].segments = forklift.segments;
             contents.evidence.header.node_keys.clear();
-            contents.manifest.claims.event_count -= ["reaction", "camera", "impact"].len();
+            contents
+                .manifest
+                .claims
+                .event_count
+                .iter_mut()
+                .for_each(|count| *count -= ["reaction", "camera", "impact"].len());
         });
         let description =
             "A chain is cut before the window, its logged seal is dropped, and the seal before is dated 8 s later";

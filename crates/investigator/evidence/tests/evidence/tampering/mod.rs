@@ -8,6 +8,7 @@ mod expiry;
 mod forgery;
 mod junction;
 mod location;
+mod parts;
 mod recorder_key;
 
 use crate::at;
@@ -62,6 +63,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_long_run_cases();
     suite.add_location_cases(&witnessed);
     suite.add_expiry_cases();
+    suite.add_part_cases();
     suite.0
 }
 

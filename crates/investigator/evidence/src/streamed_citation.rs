@@ -1,11 +1,12 @@
-//! Resolves the citations of outlines, which have a digest in place of each token.
+//! Resolves the citations of streamed entries, which have a digest in place of each token.
 
 use std::collections::BTreeMap;
 
-use cbb_format::{ChainId, CitationDigest, SequenceRange, Token};
+use cbb_format::{ChainId, CitationDigest, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::citation::TrackTable;
+use crate::listing::{Listing, Listings};
 use crate::{DecodedRobot, EventId};
 
 /// A token in the short form that nodes compare.
@@ -47,12 +48,12 @@ impl From<CitationDigest> for CitedEntry {
     }
 }
 
-/// What the evidence has of the entries that its outlines cite.
+/// What the evidence has of the entries that its streamed entries cite.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct OutlinedTargets {
+pub(crate) struct StreamedTargets {
     /// Those among the decoded entries.
     pub loaded: Vec<EventId>,
-    /// The robot index and the sequence of those that an outline has and does not list.
+    /// The robot index and the sequence of those that are streamed and unlisted.
     pub unlisted: Vec<(usize, u64)>,
     /// Those that the decoded entries of the robot at an index contradict.
     pub contradicted: Vec<(usize, CitedEntry)>,
@@ -60,29 +61,26 @@ pub(crate) struct OutlinedTargets {
     pub missing: Vec<(CitedEntry, bool)>,
 }
 
-impl OutlinedTargets {
+impl StreamedTargets {
     pub fn new(robots: &[DecodedRobot], table: &TrackTable) -> Self {
         let mut targets = Self::default();
-        let with_entries = robots.iter().enumerate().filter(|(_, it)| it.outline.is_some() || !it.branches.is_empty());
+        let with_entries = robots.iter().enumerate().filter(|(_, it)| !it.branches.is_empty());
         let chains: BTreeMap<u64, (usize, ChainId)> = with_entries
             .flat_map(|(index, robot)| robot.record.chains.iter().map(move |chain| (index, chain.id)))
             .map(|(index, chain)| (CitedEntry::get_chain_prefix(&chain), (index, chain)))
             .collect();
-        for outline in robots.iter().filter_map(DecodedRobot::get_outline) {
-            for run in outline.citations.chunk_by(|left, right| left.0.chain_prefix == right.0.chain_prefix) {
+        for streamed in robots.iter().filter_map(DecodedRobot::get_streamed) {
+            for run in streamed.citations.chunk_by(|left, right| left.0.chain_prefix == right.0.chain_prefix) {
                 let Some(&(robot_index, chain)) = chains.get(&run[0].0.chain_prefix) else {
                     targets.missing.extend(run);
                     continue;
                 };
                 let robot = &robots[robot_index];
                 for &(cited, is_urgent) in run {
-                    if targets.add_if_outlined(robot_index, robot, chain, cited.sequence) {
-                        continue;
-                    }
                     let mut branches = robot.branches.iter().enumerate().filter(|(_, branch)| branch.chain == chain);
                     let target = branches.clone().find_map(|(branch_index, branch)| {
                         let index = branch.search(cited.sequence)?;
-                        (CitedEntry::new(&robot.get_token(branch.locations[index]), outline.digest_secret) == cited)
+                        (CitedEntry::new(&robot.get_token(branch.locations[index]), streamed.digest_secret) == cited)
                             .then(|| EventId { track: table.get_track(robot_index, branch_index), index: index as u32 })
                     });
                     let is_contradicted = branches.any(|(_, branch)| {
@@ -92,6 +90,7 @@ impl OutlinedTargets {
                     });
                     match target {
                         Some(id) => targets.loaded.push(id),
+                        None if targets.add_if_streamed(robot_index, robot, chain, cited.sequence) => {}
                         None if is_contradicted => targets.contradicted.push((robot_index, cited)),
                         None => targets.missing.push((cited, is_urgent)),
                     }
@@ -101,12 +100,41 @@ impl OutlinedTargets {
         targets
     }
 
-    /// Returns whether the outline of `robot` has the entry at `sequence` of `chain`. The verifier then
+    /// Returns whether the entry at `sequence` of `chain` is streamed. The verifier then
     /// decides whether the token matches, so the entry is disclosed in case it does.
-    pub fn add_if_outlined(&mut self, robot_index: usize, robot: &DecodedRobot, chain: ChainId, sequence: u64) -> bool {
-        let entry = SequenceRange::new(sequence, sequence);
-        let outline = robot.get_outline().filter(|it| it.stream.chain == chain && it.sequences.covers(entry));
-        self.unlisted.extend(outline.filter(|it| it.unlisted.covers(entry)).map(|_| (robot_index, sequence)));
-        outline.is_some()
+    pub fn add_if_streamed(&mut self, robot_index: usize, robot: &DecodedRobot, chain: ChainId, sequence: u64) -> bool {
+        let streamed = robot.get_streamed().filter(|it| it.stream.chain == chain && it.sequences.contains(sequence));
+        self.unlisted.extend(streamed.filter(|it| it.unlisted.contains(sequence)).map(|_| (robot_index, sequence)));
+        streamed.is_some()
     }
+}
+
+/// Discloses the streamed entries of `robots` that are context, and returns how many events and context entries
+/// are only streamed.
+pub(crate) fn list_streamed_entries(
+    robots: &mut [DecodedRobot],
+    table: &TrackTable,
+    listings: &Listings,
+) -> [usize; 2] {
+    let [mut event_count, mut context_count] = [0; 2];
+    for (robot_index, DecodedRobot { streamed, branches, .. }) in robots.iter_mut().enumerate() {
+        let Some(streamed) = streamed else {
+            continue;
+        };
+        event_count += streamed.event_count;
+        context_count += streamed.context_count;
+        let branch_index = branches.iter().position(|it| it.chain == streamed.stream.chain).expect("it has neighbours");
+        for index in Vec::from_iter(streamed.iter_duplicates(&branches[branch_index])) {
+            match listings.get(EventId { track: table.get_track(robot_index, branch_index), index: index as u32 }) {
+                Listing::Omitted => {}
+                Listing::Result => event_count = event_count.saturating_sub(1),
+                _ => drop(streamed.disclose_entry(branches[branch_index].entries[index].sequence)),
+            }
+        }
+    }
+    for &(robot_index, sequence) in &listings.streamed.unlisted {
+        let streamed = robots[robot_index].streamed.as_mut().expect("only streamed entries are in that list");
+        context_count += usize::from(streamed.disclose_entry(sequence));
+    }
+    [event_count, context_count]
 }

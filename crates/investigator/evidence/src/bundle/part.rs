@@ -1,0 +1,251 @@
+//! Part sections: pages of streamed entries, which any replica encodes from its stored records and signs.
+
+use std::collections::BTreeMap;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::{BufMut, Bytes};
+use cbb_crypto::sha256;
+use cbb_format::codec::{Reader, WriteExt};
+use cbb_format::limits::MAX_SEGMENT_BYTES;
+use cbb_format::{
+    ChainId, ChainRange, DecodedSegment, FormatError, Hash, PublicKey, Segment, SequenceRange, SequenceSet, Signature,
+    SigningKey, StoredRecord, StreamClass, StreamKey, SummaryFlags, widen_to_salt_runs,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Redaction;
+use super::container::{SECTION_PREFIX_BYTES, SectionKind, get_body};
+use super::rebatch::{SourceSegment, collect_sequences, list_undisclosed, slice_segment, write_segments};
+use crate::streamed::Page;
+use crate::{DecodedRobot, EvidenceSegment, Receipt, RobotEvidence, StreamedEntries};
+
+const FIELD: &str = "a part section";
+const SIGNATURE_DOMAIN: &[u8] = b"cbb part v2\0";
+/// About the size of a segment's envelope with one seal.
+const ENVELOPE_BYTES: usize = 270;
+/// The robot's own segments are sent unless their envelopes exceed one part in this many of their size.
+/// Merging them costs several times as much CPU as the rest of an export (`journal/streaming-exports.md`).
+const MAX_ENVELOPE_SHARE: usize = 6;
+
+/// What a replica needs to encode one part section.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartSection {
+    /// The stream that holds the entries.
+    pub stream: StreamKey,
+    page: Page,
+    robot: String,
+    /// The unlisted entries of the page.
+    unlisted: SequenceSet,
+    /// The result of [`list_undisclosed`] within the page's salt runs.
+    undisclosed: SequenceSet,
+    /// Empty unless it can apply to the robot.
+    redaction: Redaction,
+}
+
+impl StreamedEntries {
+    /// Returns the sections of these entries of `robot`.
+    pub fn list_sections(&self, robot: &str, redaction: &Redaction) -> Vec<PartSection> {
+        let robots = redaction.robots.iter().filter(|name| *name == robot).cloned().collect();
+        let redaction = Redaction { types: redaction.types.clone(), robots };
+        let undisclosed = list_undisclosed(&self.sequences, &self.unlisted, &SequenceSet::default());
+        let describe_page = |&page: &Page| {
+            let SequenceRange { first, last } = widen_to_salt_runs([&page.range.sequences]).get_ranges()[0];
+            let select_nearby = |set: &SequenceSet| {
+                let later = &set.get_ranges()[set.get_ranges().partition_point(|range| range.last < first)..];
+                later.iter().take_while(|range| range.first <= last).copied().collect()
+            };
+            PartSection {
+                stream: self.stream,
+                page,
+                robot: robot.to_owned(),
+                unlisted: select_nearby(&self.unlisted),
+                undisclosed: select_nearby(&undisclosed),
+                redaction: redaction.clone(),
+            }
+        };
+        self.pages.iter().map(describe_page).collect()
+    }
+}
+
+impl PartSection {
+    /// Returns the section's entries.
+    pub fn get_sequences(&self) -> SequenceRange {
+        self.page.range.sequences
+    }
+
+    /// Returns a lower bound on the time of those.
+    pub fn get_earliest_time(&self) -> i64 {
+        self.page.earliest
+    }
+
+    /// Returns about how large the section is.
+    pub fn estimate_length(&self) -> usize {
+        self.page.byte_count
+    }
+
+    /// Encodes the section that a manifest lists as `id`, from the ascending `records` that overlap its entries.
+    pub fn encode(&self, id: Hash, records: &[StoredRecord], key: &SigningKey) -> Result<Bytes, FormatError> {
+        let segments = self.extract_segments(records)?;
+        let mut bytes = Vec::with_capacity(segments.iter().map(|it| it.bytes.len() + 4).sum::<usize>() + 128);
+        bytes.put_u8(SectionKind::Part as u8);
+        bytes.put_u64_le(0);
+        bytes.put_slice(&id.0);
+        for segment in &segments {
+            bytes.put_varint(segment.bytes.len() as u64);
+            bytes.put_slice(&segment.bytes);
+        }
+        let body_length = (bytes.len() - SECTION_PREFIX_BYTES + size_of::<Signature>()) as u64;
+        bytes[1..SECTION_PREFIX_BYTES].copy_from_slice(&body_length.to_le_bytes());
+        let signature = key.sign(&get_signed_message(&bytes));
+        bytes.put_slice(&signature.0);
+        Ok(bytes.into())
+    }
+
+    fn extract_segments(&self, records: &[StoredRecord]) -> Result<Vec<EvidenceSegment>, FormatError> {
+        let segments = follow_links(self.page.range, records)?;
+        let (mut withheld, mut undisclosed) = (self.unlisted.clone(), self.undisclosed.clone());
+        if self.redaction != Redaction::default() {
+            let (mut ranges, mut decoded) = (withheld.get_ranges().to_vec(), DecodedSegment::default());
+            for (segment, _) in &segments {
+                decoded.decode_headers(segment)?;
+                let flags =
+                    decoded.iter_entries().map(|entry| self.redaction.applies_to(&self.robot, entry.event_type));
+                ranges.extend(collect_sequences(segment.sequences.first, flags).get_ranges());
+            }
+            // A salt run can have its redacted entry in another page.
+            (withheld, undisclosed) = (ranges.into(), SequenceSet::from_iter([SequenceRange::ALL]));
+        }
+        let byte_count: usize = segments.iter().map(|(segment, _)| segment.get_bytes().len()).sum();
+        let has_small_segments = segments.len() * ENVELOPE_BYTES * MAX_ENVELOPE_SHARE > byte_count;
+        let sources = segments.iter().map(|(segment, record)| SourceSegment {
+            segment,
+            clocks: [record.get_summary().first, record.get_summary().last],
+            starts_boot: false,
+            is_mergeable: has_small_segments || withheld.overlaps(segment.sequences),
+            class: StreamClass::Sealed,
+            is_saved: true,
+            receipts: &[],
+            withheld: &withheld,
+        });
+        write_segments(&Vec::from_iter(sources), &undisclosed)
+    }
+}
+
+/// Returns segments with exactly the entries of `range`, found by following its hashes back from the last one.
+/// A replica can have other record boundaries than the plan saw, and another branch of a fork beside this one.
+fn follow_links(range: ChainRange, records: &[StoredRecord]) -> Result<Vec<(Segment, &StoredRecord)>, FormatError> {
+    let ChainRange { sequences, previous_hash, last_hash } = range;
+    let create_error = || FormatError::malformed("the stored records", format!("they lack entries among {sequences}"));
+    let removed = SummaryFlags(SummaryFlags::EXPIRED.0 | SummaryFlags::REDACTED.0);
+    let (mut segments, mut link) = (Vec::<(Segment, _)>::with_capacity(records.len()), (sequences.last, last_hash));
+    while link.0 >= sequences.first {
+        let earlier = &records[..records.partition_point(|it| it.get_summary().range.sequences.first <= link.0)];
+        let mut candidates = (earlier.iter().rev()).filter(|it| {
+            it.get_summary().range.sequences.last >= link.0 && !it.get_summary().flags.intersects(removed)
+        });
+        let cut_record = |record| {
+            let segment = cut_at_link(record, range, link, segments.last().map(|(later, _)| later))?;
+            Some((segment, record))
+        };
+        let (segment, record) = candidates.find_map(cut_record).ok_or_else(create_error)?;
+        link = (segment.sequences.first - 1, segment.previous_hash);
+        segments.push((segment, record));
+    }
+    segments.reverse();
+    (link.1 == previous_hash).then_some(segments).ok_or_else(create_error)
+}
+
+/// Returns a sealed segment of `record` within `range`, if it has the entry whose sequence and hash are `link`.
+/// It ends with that entry, or inside the `later` segment.
+fn cut_at_link(
+    record: &StoredRecord,
+    range: ChainRange,
+    link: (u64, Hash),
+    later: Option<&Segment>,
+) -> Option<Segment> {
+    let (segment, held) = (Segment::parse(record.segment.clone()).ok()?, record.get_summary().range);
+    let has_entry = |segment: &Segment, (sequence, hash): (u64, Hash)| {
+        let (mut decoded, row) = (DecodedSegment::default(), (sequence - segment.sequences.first) as usize);
+        decoded.decode(segment).is_ok() && decoded.get_hashes().get(row) == Some(&hash)
+    };
+    let end = (held.sequences.last, held.last_hash);
+    let last = match segment.seals.iter().any(|seal| (seal.body.sequence, seal.body.hash) == link) {
+        true => link.0,
+        false => (end.0 > link.0 && has_entry(later?, end) && segment.get_final_seal().is_some()).then_some(end.0)?,
+    };
+    let sequences = SequenceRange::new(held.sequences.first.max(range.sequences.first), last);
+    if sequences == held.sequences {
+        return Some(segment);
+    }
+    let previous_hash = if sequences.first == held.sequences.first { held.previous_hash } else { range.previous_hash };
+    Segment::parse(slice_segment(&segment, sequences, previous_hash).ok()?).ok()
+}
+
+fn get_signed_message(unsigned_section: &[u8]) -> Vec<u8> {
+    [SIGNATURE_DOMAIN, &sha256(&[unsigned_section]).0].concat()
+}
+
+/// Returns whether `signer` made `section` as the part section `id`.
+pub(super) fn verify_part(section: &Bytes, id: &Hash, signer: &PublicKey) -> bool {
+    get_body(section, SectionKind::Part).is_ok_and(|body| body.starts_with(&id.0))
+        && section
+            .split_last_chunk()
+            .is_some_and(|(rest, it)| signer.verify(&get_signed_message(rest), &Signature(*it)))
+}
+
+/// By chain, the receipts of the entries in part sections, in base64. Replicas can have different receipts.
+pub(super) type PartReceipts = BTreeMap<ChainId, String>;
+
+pub(super) fn encode_part_receipts(robots: &[DecodedRobot]) -> PartReceipts {
+    let encode_robot = |robot: &DecodedRobot| {
+        let (chain, mut bytes) = (robot.get_streamed()?.stream.chain, Vec::new());
+        let mut previous = Receipt { sequence: 0, received_at: 0 };
+        robot.iter_streamed_receipts().for_each(|receipt| previous = receipt.write_after(previous, &mut bytes));
+        Some((chain, STANDARD.encode(bytes)))
+    };
+    robots.iter().filter_map(encode_robot).collect()
+}
+
+/// Reads the part sections of one bundle or query.
+#[derive(Debug)]
+pub(super) struct PartReader(BTreeMap<ChainId, (usize, Vec<Receipt>)>);
+
+impl PartReader {
+    pub fn new(receipts: &PartReceipts, robots: &[RobotEvidence]) -> Result<Self, FormatError> {
+        const FIELD: &str = "the receipts of parts";
+        let mut chains = BTreeMap::new();
+        for (robot_index, robot) in robots.iter().enumerate() {
+            for (&chain, text) in robot.record.chains.iter().filter_map(|chain| receipts.get_key_value(&chain.id)) {
+                let bytes = STANDARD.decode(text).map_err(|error| FormatError::malformed(FIELD, error))?;
+                let (mut reader, mut list) = (Reader::new(FIELD, &bytes), Vec::new());
+                while !reader.get_remaining().is_empty() {
+                    let previous = list.last().copied().unwrap_or(Receipt { sequence: 0, received_at: 0 });
+                    list.push(Receipt::read_after(previous, &mut reader)?);
+                }
+                list.sort_unstable();
+                chains.insert(chain, (robot_index, list));
+            }
+        }
+        Ok(Self(chains))
+    }
+
+    /// Returns the index of the robot of the part section that has `body`, and its segments.
+    pub fn decode_section(&self, body: &Bytes) -> Result<(usize, Vec<EvidenceSegment>), FormatError> {
+        let items = body.get(size_of::<Hash>()..body.len().saturating_sub(size_of::<Signature>()));
+        let (mut reader, mut segments) = (Reader::new(FIELD, items.unwrap_or_default()), Vec::new());
+        while segments.is_empty() || !reader.get_remaining().is_empty() {
+            let length = reader.read_count("segment length in bytes", MAX_SEGMENT_BYTES)?;
+            segments.push(Segment::parse(body.slice_ref(reader.read_bytes(length)?))?);
+        }
+        let chain = self.0.get(&segments[0].chain).filter(|_| segments.iter().all(|it| it.chain == segments[0].chain));
+        let (robot_index, receipts) = chain
+            .ok_or_else(|| FormatError::malformed(FIELD, "its segments are not of one chain in `part_receipts`"))?;
+        let add_receipts = |segment: &Segment| {
+            let later = &receipts[receipts.partition_point(|it| it.sequence < segment.sequences.first)..];
+            let own = later[..later.partition_point(|it| it.sequence <= segment.sequences.last)].to_vec();
+            EvidenceSegment::with_receipts(segment.get_bytes().clone(), segment.sequences.last, own)
+        };
+        Ok((*robot_index, segments.iter().map(add_receipts).collect()))
+    }
+}

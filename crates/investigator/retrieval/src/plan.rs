@@ -1,0 +1,76 @@
+//! Reads a plan, and starts fetching its parts as soon as it names them.
+
+use bytes::Bytes;
+use cbb_api::parts::{Frame, FrameReader};
+use cbb_api::{ApiError, Client, HeaderMap, Response};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::parts::{PartFetcher, start_task};
+
+/// This much of the plan's own sections is received while the parts are.
+const READ_AHEAD_BYTES: usize = 16 << 20;
+
+pub(crate) type Sections = BoxStream<'static, Result<Bytes, ApiError>>;
+
+/// A plan whose evaluation has ended.
+pub(crate) struct Plan {
+    /// The response headers that describe the result.
+    pub(crate) headers: HeaderMap,
+    /// The sections of the parts, in their order.
+    pub(crate) part_sections: Sections,
+    /// The plan's own sections, and then the attachment of its last frame.
+    pub(crate) own_sections: Sections,
+}
+
+/// Returns `None` if the node failed after it had started `response`.
+pub(crate) async fn read_plan(client: &Client, response: Response) -> Result<Option<Plan>, ApiError> {
+    let (mut headers, mut fetcher) = (response.headers().clone(), PartFetcher::new(client.clone()));
+    let mut reader = FrameReader::new(response);
+    loop {
+        match reader.read_frame().await?.0 {
+            Frame::Prefetch(list) => fetcher.prefetch_parts(list),
+            Frame::Headers(fields) => {
+                let parse_field =
+                    |(name, value): (String, Bytes)| Some((name.parse().ok()?, value[..].try_into().ok()?));
+                headers = fields.into_iter().filter_map(parse_field).collect();
+            }
+            Frame::Parts(list) => {
+                let part_sections = fetcher.stream_sections(list);
+                return Ok(Some(Plan { headers, part_sections, own_sections: read_own_sections(reader) }));
+            }
+            Frame::End => return Ok(None),
+            Frame::Section => return Err(reader.create_error("a section precedes the list of parts")),
+        }
+    }
+}
+
+fn read_own_sections(reader: FrameReader) -> Sections {
+    let read_next = |reader: Option<FrameReader>| async move {
+        let Some(mut reader) = reader else {
+            return Ok(None);
+        };
+        match reader.read_frame().await? {
+            (Frame::Section, section) => Ok(Some((section, Some(reader)))),
+            (Frame::End, attachment) => {
+                reader.finish().await;
+                Ok(Some((attachment, None)))
+            }
+            _ => Err(reader.create_error("it has a second list of parts")),
+        }
+    };
+    let (sender, receiver) = tokio::sync::mpsc::unbounded_channel();
+    let rest = start_task(async move {
+        let (mut sections, mut byte_count) = (stream::try_unfold(Some(reader), read_next).boxed().fuse(), 0);
+        while byte_count < READ_AHEAD_BYTES
+            && let Some(section) = sections.try_next().await?
+        {
+            byte_count += section.len();
+            // The task ends when the receiver is dropped.
+            let _ = sender.send(section);
+        }
+        Ok::<_, ApiError>(sections)
+    });
+    let first = stream::unfold(receiver, |mut receiver| async { Some((Ok(receiver.recv().await?), receiver)) });
+    first.chain(stream::once(rest).try_flatten()).boxed()
+}
