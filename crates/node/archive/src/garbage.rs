@@ -121,7 +121,7 @@ impl Context {
     /// Deletes the private objects that the store's index does not refer to.
     pub async fn collect_private_garbage(&self) -> Result<u64, ArchiveError> {
         let (checkpoint, mut needed) = (self.store.get_import_checkpoint(), BTreeSet::new());
-        for status in self.store.list_changed_streams(0).1 {
+        for status in self.store.list_all_streams() {
             let extents = self.store.list_extents(&status.key).await?;
             needed.extend(extents.iter().map(|(_, extent)| get_extent_id(extent).0));
         }

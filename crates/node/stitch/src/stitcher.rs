@@ -158,7 +158,7 @@ impl Stitcher {
         let shared = &self.shared;
         let (state, counters) = (shared.control.get_state(), &shared.counters);
         let shards = shared.list_primary_shards(&state);
-        let (_, mut streams) = shared.store.list_changed_streams(0);
+        let mut streams = shared.store.list_all_streams();
         streams.retain(|status| is_stitched(&state, &shards, &status.key));
         let unexamined_count: u64 = streams.iter().map(|status| shared.find_unexamined(status).get_count()).sum();
         StitcherStatus {

@@ -55,7 +55,8 @@ struct Worker {
     shared: Arc<Shared>,
     pending: Arc<Mutex<PendingCitations>>,
     shards: Vec<ShardId>,
-    store_version: u64,
+    /// A peer can replicate a robot's records before this node's registry has the robot.
+    unenrolled_streams: BTreeMap<StreamKey, StreamStatus>,
     /// The streams that may have unexamined entries.
     changed_streams: BTreeMap<StreamKey, StreamStatus>,
     /// The registry version at which the citations of unregistered chains were last classified.
@@ -94,7 +95,7 @@ impl Worker {
             shared,
             pending: Arc::new(Mutex::new(pending)),
             shards: Vec::new(),
-            store_version: 0,
+            unenrolled_streams: BTreeMap::new(),
             changed_streams: BTreeMap::new(),
             registry_version: 0,
             chain_counts: BTreeMap::new(),
@@ -157,19 +158,18 @@ impl Worker {
     async fn list_changes(&mut self) -> Arc<ControlState> {
         let state = self.shared.control.get_state();
         let shards = self.shared.list_primary_shards(&state);
+        let mut streams = self.shared.store.take_changed_streams();
         if shards != self.shards {
             self.shared.exchange_checkpoints(&shards).await;
-            (self.shards, self.store_version) = (shards, 0);
+            (self.shards, streams) = (shards, self.shared.store.list_all_streams());
             self.changed_streams.clear();
         }
-        if self.shared.store.get_version() != self.store_version {
-            let (version, streams) = self.shared.store.list_changed_streams(self.store_version);
-            // A peer can replicate a robot's records before this node's registry has the robot.
-            if streams.iter().all(|status| state.robots.get(status.key.robot).is_some()) {
-                self.store_version = version;
+        for status in std::mem::take(&mut self.unenrolled_streams).into_values().chain(streams) {
+            if state.robots.get(status.key.robot).is_none() {
+                self.unenrolled_streams.insert(status.key, status);
+            } else if is_stitched(&state, &self.shards, &status.key) {
+                self.changed_streams.insert(status.key, status);
             }
-            let streams = streams.into_iter().filter(|status| is_stitched(&state, &self.shards, &status.key));
-            self.changed_streams.extend(streams.map(|status| (status.key, status)));
         }
         state
     }

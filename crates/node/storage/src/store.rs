@@ -142,21 +142,14 @@ impl Store {
         robots
     }
 
-    /// Returns a number that increases whenever any range changes. It restarts on opening.
-    pub fn get_version(&self) -> u64 {
-        self.reader.tables.streams.version.get()
-    }
-
-    /// Returns the store's version when a range of `robot` last changed, or 0.
+    /// Returns a number that increases whenever a range of `robot` changes. It restarts on opening.
     pub fn get_robot_version(&self, robot: RobotId) -> u64 {
-        self.reader.tables.streams.map_robot(robot, |stream| Some(stream.version)).into_iter().max().unwrap_or(0)
+        self.reader.tables.streams.map_robot(robot, |stream| Some(stream.version)).into_iter().sum()
     }
 
-    /// Returns the current version, and the streams that changed after `since_version`, by a scan of all
-    /// streams. A stream that has lost all its records has no ranges.
-    pub fn list_changed_streams(&self, since_version: u64) -> (u64, Vec<StreamStatus>) {
-        let (version, streams) = (self.get_version(), &self.reader.tables.streams);
-        (version, streams.map_all(|stream| (stream.version > since_version).then(|| stream.get_status())))
+    /// Returns all streams. One that has lost all its records has no ranges.
+    pub fn list_all_streams(&self) -> Vec<StreamStatus> {
+        self.reader.tables.streams.map_all(|stream| Some(stream.get_status()))
     }
 
     /// Returns the streams that changed since the last call, or since opening. It visits no other stream.

@@ -14,7 +14,6 @@ use crate::catalog::{Catalog, Manifest};
 use crate::directory::FileId;
 use crate::index::{Entry, Node, Snapshot};
 use crate::ranges::{Branch, Layer, StreamRanges};
-use crate::stats::Counter;
 
 const PARTITION_COUNT: usize = 64;
 
@@ -26,8 +25,6 @@ pub struct StreamStatus {
     pub ranges: Vec<ChainRange>,
     /// Whether the stream holds records that contradict each other.
     pub is_forked: bool,
-    /// The store's version when `ranges` last changed.
-    pub version: u64,
 }
 
 pub(crate) struct Stream {
@@ -38,6 +35,7 @@ pub(crate) struct Stream {
     pending: SmallVec<[(Branch, ChainRange); 1]>,
     /// The durable blocks that are in no index, and the log of each.
     recent: Vec<(FileId, Node)>,
+    /// How often `durable` has changed.
     pub version: u64,
     /// Whether its partition lists it as changed.
     is_changed: bool,
@@ -95,7 +93,6 @@ impl Stream {
             key: self.key,
             ranges: self.durable.list_coalesced(),
             is_forked: self.durable.get_layers().len() > 1,
-            version: self.version,
         }
     }
 }
@@ -147,9 +144,9 @@ impl Partition {
         })
     }
 
-    fn note_change(&mut self, index: u32, version: &Counter) {
+    fn note_change(&mut self, index: u32) {
         let stream = &mut self.streams[index as usize];
-        stream.version = version.add(1);
+        stream.version += 1;
         if !std::mem::replace(&mut stream.is_changed, true) {
             self.changed_indexes.push(index);
         }
@@ -163,10 +160,10 @@ impl Partition {
         recent.push((log, node));
     }
 
-    fn reload_ranges(&mut self, key: &StreamKey, version: &Counter) {
+    fn reload_ranges(&mut self, key: &StreamKey) {
         let index = self.get_or_create_index(key);
         if self.streams[index as usize].reload_ranges(&self.catalog.manifest) {
-            self.note_change(index, version);
+            self.note_change(index);
         }
     }
 }
@@ -176,8 +173,6 @@ pub(crate) struct Streams {
     partitions: [Mutex<Partition>; PARTITION_COUNT],
     /// No partition has an older catalog.
     catalog: RwLock<Arc<Catalog>>,
-    /// Increases, under a partition's lock, whenever a stream's durable ranges change.
-    pub version: Counter,
 }
 
 fn get_partition_index(robot: RobotId) -> usize {
@@ -187,7 +182,7 @@ fn get_partition_index(robot: RobotId) -> usize {
 impl Streams {
     pub fn new() -> Self {
         let partitions = std::array::from_fn(|_| Mutex::default());
-        Self { partitions, catalog: RwLock::default(), version: Counter::default() }
+        Self { partitions, catalog: RwLock::default() }
     }
 
     pub fn get_catalog(&self) -> Arc<Catalog> {
@@ -259,7 +254,7 @@ impl Streams {
     /// Moves the records of `block`, which is durable in the write-ahead log `log`, to the memtable.
     pub fn add_live_block(&self, slot: StreamSlot, log: FileId, block: &mut Block) {
         let mut partition = self.partitions[slot.partition_index as usize].lock();
-        partition.note_change(slot.stream_index, &self.version);
+        partition.note_change(slot.stream_index);
         let stream = &mut partition.streams[slot.stream_index as usize];
         stream.confirm(block.layer.branch, &block.summary.range);
         stream.add_range(0, block.layer, &mut block.summary);
@@ -273,7 +268,7 @@ impl Streams {
     pub fn add_bulk_block(&self, mut entry: Entry, ranges: &[ChainRange]) {
         let mut partition = self.partitions[get_partition_index(entry.summary.stream.robot)].lock();
         let index = partition.get_or_create_index(&entry.summary.stream);
-        partition.note_change(index, &self.version);
+        partition.note_change(index);
         let (stream, layer) = (&mut partition.streams[index as usize], entry.get_layer().expect("a block has a layer"));
         ranges.iter().for_each(|range| stream.confirm(layer.branch, range));
         stream.add_range(1, layer, &mut entry.summary);
@@ -294,7 +289,7 @@ impl Streams {
 
     /// Recomputes the ranges of `key` from the catalog and from what is in memory.
     pub fn reload_ranges(&self, key: &StreamKey) {
-        self.partitions[get_partition_index(key.robot)].lock().reload_ranges(key, &self.version);
+        self.partitions[get_partition_index(key.robot)].lock().reload_ranges(key);
     }
 
     /// Publishes `catalog`, which has the blocks of `indexed_log` and other ranges of `changed_streams`.
@@ -309,7 +304,7 @@ impl Streams {
                 let recent = &mut partition.streams[index as usize].recent;
                 indexed_blocks.extend(recent.extract_if(.., |(id, _)| Some(*id) == indexed_log));
             }
-            keys.into_iter().for_each(|key| partition.reload_ranges(key, &self.version));
+            keys.into_iter().for_each(|key| partition.reload_ranges(key));
         }
         let _previous = std::mem::replace(&mut *self.catalog.write(), catalog);
     }

@@ -20,10 +20,11 @@ async fn coalesces_ranges_when_a_hole_is_filled() {
     insert_one(&store, chain.build_record(20, 29), Priority::Live).await;
     insert_one(&store, chain.build_record(0, 9), Priority::Bulk).await;
     assert_eq!(store.get_ranges(&chain.stream), [chain.get_range(0, 9), chain.get_range(20, 29)]);
-    let version = store.get_version();
-    assert!(store.list_changed_streams(version).1.is_empty());
+    let version = store.get_robot_version(chain.stream.robot);
+    assert_eq!(store.take_changed_streams(), store.list_all_streams());
+    assert_eq!(store.take_changed_streams(), []);
     insert_one(&store, chain.build_record(10, 19), Priority::Bulk).await;
-    assert_eq!(store.list_changed_streams(version).1[0].ranges, [chain.get_range(0, 29)]);
+    assert_eq!(store.take_changed_streams()[0].ranges, [chain.get_range(0, 29)]);
     assert!(store.get_robot_version(chain.stream.robot) > version);
 }
 
