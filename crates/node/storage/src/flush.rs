@@ -4,6 +4,7 @@
 //! disk that cannot take the second write keeps the log as the data file (`journal/live-writes.md`).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cbb_platform::DIRECT_IO_ALIGNMENT;
 use parking_lot::Mutex;
@@ -13,11 +14,32 @@ use crate::block::Block;
 use crate::directory::{FileId, FileKind};
 use crate::index::{Entry, Node};
 use crate::table::{Table, TableWriter};
-use crate::tables::{CatalogUpdate, OpenLog, Tables};
+use crate::tables::{CatalogUpdate, Files, OpenLog, Tables};
 
 /// After a rewrite is abandoned, this many logs are kept without an attempt, which would delay commits.
 const MIN_BACKOFF_LOGS: u32 = 4;
 const MAX_BACKOFF_LOGS: u32 = 64;
+/// A rewrite at the disk's full speed would delay commits for its whole duration. So it runs this many times as fast
+/// as new live records arrive, and pauses at most [`MAX_REWRITE_PAUSE`] after a frame.
+const REWRITE_SPEED_FACTOR: u64 = 2;
+const MAX_REWRITE_PAUSE: Duration = Duration::from_millis(100);
+
+/// A memtable whose blocks before `next_index` have been passed to `writer`.
+struct Rewrite {
+    writer: TableWriter,
+    blocks: Vec<Arc<Block>>,
+    next_index: usize,
+}
+
+enum Step {
+    Paused(Rewrite),
+    Finished(Table),
+}
+
+fn count_live_bytes_after(files: &Files, id: FileId) -> u64 {
+    let later_logs = files.open_logs.range(id..).skip(1).map(|(_, log)| log);
+    later_logs.filter(|log| log.kind == FileKind::Log).map(|log| log.length).sum()
+}
 
 /// Spaces out the attempts to rewrite a memtable while they fail.
 #[derive(Debug, Default)]
@@ -60,8 +82,7 @@ impl Flusher {
     async fn flush_log(self: Arc<Self>, id: FileId) {
         let disk = &self.tables.disk;
         let attempt = || async {
-            let flusher = self.clone();
-            let table = disk.try_write(move |_| flusher.write_table(id)).await?;
+            let table = self.write_table(id).await?;
             let log = self.tables.get_log(id);
             let mut update = CatalogUpdate::begin(&self.tables).await;
             update.catalog.add_table(table.index, table.data_bytes, &table.entries);
@@ -82,13 +103,32 @@ impl Flusher {
         }
     }
 
-    /// Indexes the closed log `id`, after writing its blocks to a data file if they are in memory. It blocks, and
-    /// may be repeated after an error.
-    fn write_table(&self, id: FileId) -> Result<Table, StoreError> {
+    /// Indexes the closed log `id`, after writing its blocks to a data file if they are in memory. It may be
+    /// repeated after an error.
+    async fn write_table(self: &Arc<Self>, id: FileId) -> Result<Table, StoreError> {
+        let (disk, flusher) = (&self.tables.disk, self.clone());
+        let mut step = disk.try_write(move |_| flusher.start_table(id)).await?;
+        loop {
+            let rewrite = match step {
+                Step::Finished(table) => return Ok(table),
+                Step::Paused(rewrite) => rewrite,
+            };
+            let written_bytes = rewrite.writer.get_length();
+            let is_due = |files: &Files| {
+                id <= files.flush_through || count_live_bytes_after(files, id) * REWRITE_SPEED_FACTOR >= written_bytes
+            };
+            let _ = tokio::time::timeout(MAX_REWRITE_PAUSE, disk.wait_until(&self.tables.files, is_due)).await;
+            let flusher = self.clone();
+            step = disk.try_write(move |_| flusher.rewrite_frame(id, rewrite)).await?;
+        }
+    }
+
+    /// It blocks, like the methods below.
+    fn start_table(&self, id: FileId) -> Result<Step, StoreError> {
         let (disk, log, nodes) = (&self.tables.disk, self.tables.get_log(id), self.tables.streams.list_blocks(id));
         if log.kind == FileKind::Data {
             let entries = nodes.iter().filter_map(Node::get_entry).cloned().collect();
-            return Table::write_index(disk, id, log.length, entries);
+            return Table::write_index(disk, id, log.length, entries).map(Step::Finished);
         }
         let blocks = Vec::from_iter(nodes.into_iter().filter_map(|node| match node {
             Node::Memory(block) => Some(block),
@@ -99,36 +139,37 @@ impl Flusher {
             disk.directory.remove_file(id, FileKind::Index);
             disk.directory.sync()?;
         }
-        let mut table = None;
-        if !log.is_renamed && self.rewrite_backoff.lock().take_attempt() {
-            table = self.rewrite_blocks(id, &blocks)?;
-            self.rewrite_backoff.lock().record_outcome(table.is_some());
+        if log.is_renamed || !self.rewrite_backoff.lock().take_attempt() {
+            return Ok(self.finish_table(self.keep_log(id, &blocks)?, &blocks));
         }
-        let table = table.map_or_else(|| self.keep_log(id, &blocks), Ok)?;
-        for (block, entry) in blocks.iter().zip(&table.entries) {
-            disk.cache_metadata(entry.location, block.encode_metadata());
-        }
-        Ok(table)
+        self.rewrite_frame(id, Rewrite { writer: TableWriter::create(disk, id)?, blocks, next_index: 0 })
     }
 
-    fn count_live_bytes_after(&self, id: FileId) -> u64 {
-        let files = self.tables.files.borrow();
-        let later_logs = files.open_logs.range(id..).skip(1).map(|(_, log)| log);
-        later_logs.filter(|log| log.kind == FileKind::Log).map(|log| log.length).sum()
-    }
-
-    /// Returns `None` as soon as the rewrite is not at least 1.5 times as fast as new records arrive.
-    fn rewrite_blocks(&self, id: FileId, blocks: &[Arc<Block>]) -> Result<Option<Table>, StoreError> {
-        let disk = &self.tables.disk;
-        let (mut writer, mut written_bytes) = (TableWriter::create(disk, id)?, 0);
-        for block in blocks {
-            if self.count_live_bytes_after(id) > written_bytes * 2 / 3 + disk.config.memtable_bytes / 8 {
-                return Ok(None);
+    /// Writes the next frame. Keeps the log as soon as the rewrite is not at least 1.5 times as fast as new records arrive.
+    fn rewrite_frame(&self, id: FileId, mut rewrite: Rewrite) -> Result<Step, StoreError> {
+        let (disk, written_bytes) = (&self.tables.disk, rewrite.writer.get_length());
+        let live_bytes = count_live_bytes_after(&self.tables.files.borrow(), id);
+        if live_bytes > written_bytes * 2 / 3 + disk.config.memtable_bytes / 8 {
+            let Rewrite { blocks, .. } = { rewrite };
+            self.rewrite_backoff.lock().record_outcome(false);
+            return Ok(self.finish_table(self.keep_log(id, &blocks)?, &blocks));
+        }
+        while let Some(block) = rewrite.blocks.get(rewrite.next_index) {
+            if rewrite.writer.get_length() > written_bytes {
+                return Ok(Step::Paused(rewrite));
             }
-            writer.push(block.clone())?;
-            written_bytes += block.length as u64;
+            rewrite.writer.push(block.clone())?;
+            rewrite.next_index += 1;
         }
-        writer.finish().map(Some)
+        self.rewrite_backoff.lock().record_outcome(true);
+        Ok(self.finish_table(rewrite.writer.finish(disk)?, &rewrite.blocks))
+    }
+
+    fn finish_table(&self, table: Table, blocks: &[Arc<Block>]) -> Step {
+        for (block, entry) in blocks.iter().zip(&table.entries) {
+            self.tables.disk.cache_metadata(entry.location, block.encode_metadata());
+        }
+        Step::Finished(table)
     }
 
     fn keep_log(&self, id: FileId, blocks: &[Arc<Block>]) -> Result<Table, StoreError> {

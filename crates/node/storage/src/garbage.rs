@@ -125,7 +125,7 @@ async fn rewrite_file(reader: &Reader, id: FileId) -> Result<(), StoreError> {
             block.summary = entry.summary.clone();
             writer.push(Arc::new(block))?;
         }
-        Ok(Ok(Some(writer.finish()?)))
+        Ok(Ok(Some(writer.finish(disk)?)))
     };
     let result = match reader.disk.try_write(copy_blocks).await {
         Ok(Ok(table)) => {

@@ -31,6 +31,9 @@ struct CurrentLog {
     file: Arc<WritableFile>,
     length: u64,
     created_at: Instant,
+    /// The share of its limits at which it is closed, from the random bits of its id. Replicas get the same records,
+    /// and would otherwise all change logs and flush at once, so that no quorum could hide those delays.
+    limit_share: f64,
 }
 
 struct LogWriter {
@@ -88,7 +91,7 @@ impl LogWriter {
         };
         let flush_through = self.tables.files.borrow().flush_through;
         let (now, config) = (Instant::now(), &self.tables.disk.config);
-        let age = self.log.as_ref().map_or(Duration::ZERO, |log| now - log.created_at);
+        let age = self.log.as_ref().map_or(Duration::ZERO, |log| (now - log.created_at).div_f64(log.limit_share));
         // Live records arrive in their coordinators' batches, and wait for nothing more.
         let (max_length, interval) = match self.writer_index {
             LIVE_WRITER if age >= FULL_BLOCKS_AGE => (config.memtable_bytes / 6, Duration::ZERO),
@@ -96,7 +99,9 @@ impl LogWriter {
             _ => (config.bulk_file_bytes, config.commit_interval),
         };
         let is_finished = |log: &mut CurrentLog| {
-            log.length >= max_length || age >= config.max_log_age || log.file.id <= flush_through
+            log.length as f64 >= max_length as f64 * log.limit_share
+                || age >= config.max_log_age
+                || log.file.id <= flush_through
         };
         if let Some(log) = self.log.take_if(is_finished) {
             self.flusher.start_flush(log.file.id);
@@ -143,7 +148,8 @@ impl LogWriter {
         };
         let file = disk.retry_while_full(|| disk.try_write(create)).await?;
         self.tables.update_log(id, |log| log.is_created = true);
-        Ok(CurrentLog { file: Arc::new(file), length: 0, created_at: Instant::now() })
+        let limit_share = 1.0 - f64::from(id.0 as u8) / 2048.0;
+        Ok(CurrentLog { file: Arc::new(file), length: 0, created_at: Instant::now(), limit_share })
     }
 
     async fn commit_batch(&mut self) -> Result<(), StoreError> {

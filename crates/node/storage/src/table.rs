@@ -25,8 +25,7 @@ impl Table {
 }
 
 /// Writes blocks to a new data file. All methods block.
-pub(crate) struct TableWriter<'a> {
-    disk: &'a Disk,
+pub(crate) struct TableWriter {
     file: WritableFile,
     length: u64,
     blocks: Vec<Arc<Block>>,
@@ -34,11 +33,10 @@ pub(crate) struct TableWriter<'a> {
     entries: Vec<Entry>,
 }
 
-impl<'a> TableWriter<'a> {
-    pub fn create(disk: &'a Disk, id: FileId) -> Result<Self, StoreError> {
+impl TableWriter {
+    pub fn create(disk: &Disk, id: FileId) -> Result<Self, StoreError> {
         disk.directory.remove_file(id, FileKind::Data);
         Ok(Self {
-            disk,
             file: disk.directory.open_writable(id, FileKind::Data)?,
             length: 0,
             blocks: Vec::new(),
@@ -54,6 +52,11 @@ impl<'a> TableWriter<'a> {
             self.write_frame()?;
         }
         Ok(())
+    }
+
+    /// Returns the bytes that have been written to the file.
+    pub fn get_length(&self) -> u64 {
+        self.length
     }
 
     /// Adds the entry of an extent, which has no bytes in the data file.
@@ -80,11 +83,11 @@ impl<'a> TableWriter<'a> {
     }
 
     /// Syncs the data file and writes its index.
-    pub fn finish(mut self) -> Result<Table, StoreError> {
+    pub fn finish(mut self, disk: &Disk) -> Result<Table, StoreError> {
         if !self.blocks.is_empty() {
             self.write_frame()?;
         }
         self.file.sync()?;
-        Table::write_index(self.disk, self.file.id, self.length, self.entries)
+        Table::write_index(disk, self.file.id, self.length, self.entries)
     }
 }

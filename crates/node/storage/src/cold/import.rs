@@ -105,7 +105,7 @@ async fn commit_import(
         entries.sort_by_key(|entry| Reverse(entry.get_layer()));
         let mut writer = TableWriter::create(disk, id)?;
         entries.into_iter().for_each(|entry| writer.push_extent(entry));
-        Ok(Some((writer.finish()?, absorbed_id)))
+        Ok(Some((writer.finish(disk)?, absorbed_id)))
     };
     let table = reader.disk.try_write(write_table).await?;
     let mut update = CatalogUpdate::begin(&reader.tables).await;

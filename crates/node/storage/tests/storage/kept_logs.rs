@@ -3,7 +3,9 @@
 use cbb_format::{Segment, SequenceRange};
 use cbb_platform::{FileSystem, MemoryFileSystem};
 use cbb_storage::testing::TestChain;
-use cbb_storage::{DamageKind, Priority, Store};
+use cbb_storage::{DamageKind, Priority, Store, StoreConfig};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 
 use crate::support::*;
 
@@ -58,4 +60,27 @@ async fn damage_in_each_table_is_found_and_can_be_refilled() {
     }
     insert_chains(&store, &chains).await;
     assert_complete(&store, &chains).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewrite_follows_the_rate_of_live_records_and_survives_a_power_loss() {
+    let (disk, mut chain, mut random) = (MemoryFileSystem::default(), TestChain::new(1), StdRng::seed_from_u64(1));
+    let config = StoreConfig { memtable_bytes: 12 << 20, ..create_small_config() };
+    let (store, mut payload) = (open_store_with(&disk, config).await, vec![0; 200 << 10]);
+    let mut data_lengths = Vec::new();
+    while !list_files(&disk, "index").iter().any(|(_, length)| *length > 0) {
+        random.fill_bytes(&mut payload);
+        let sequence = chain.append_event("camera", payload.clone());
+        insert_one(&store, chain.build_record(sequence, sequence), Priority::Live).await;
+        let data_length = list_files(&disk, "data").iter().map(|(_, length)| length).sum::<u64>();
+        if data_length > 0 && data_lengths.last() != Some(&data_length) {
+            let reopened = open_store(&disk.copy_after_power_loss(1)).await;
+            assert_eq!(reopened.get_ranges(&chain.stream), [chain.get_range(1, sequence)]);
+            assert_consistent(&reopened, &chain).await;
+        }
+        data_lengths.extend((data_length > 0).then_some(data_length));
+    }
+    // Two pauses, each until half a frame of new records has arrived.
+    assert!((20..30).contains(&data_lengths.len()), "{data_lengths:?}");
+    assert_eq!(store.get_stats().kept_log_count, 0);
 }
