@@ -218,8 +218,8 @@ verdicts, and 61 bundles, of which 23 were of one site's users and 9 had a redac
 the race of I, so `clippy.toml` forbids the two calls that detach a runtime's threads.
 
 **L** was an export that gave up after 2.3 s while a fork's second branch arrived. The log counts progress by sequence number, so the
-branch looked logged, and five immediate retries ended before the next tree. Those retries now wait 6 s in all. The cause is from
-reading the code; the case was seen once and has no regression test.
+branch looked logged, and five immediate retries ended before the next tree. Those retries now go on for the 20 s that an export
+waits for witnesses. `export_is_witnessed_if_a_branch_arrives_just_before_it_or_between_its_plan_and_its_parts` is the regression test.
 
 ### The last runs
 

@@ -874,8 +874,8 @@ def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, lis
     require(is_listed, "the sections do not match the signed manifest")
     for _, body in parts:
         digest = hash_bytes(struct.pack("<BQ", PART, len(body)), body[:-64])
-        is_valid = len(body) > 96 and is_valid_signature(key, body[-64:], b"cbb part v2\x00" + digest)
-        require(is_valid, "a part's signature is invalid")
+        is_valid = is_valid_signature(key, body[-64:].rjust(64), b"cbb part v2\x00" + digest)
+        require(is_valid and len(body) > 96, "a part's signature is invalid")
     require(parts or manifest.claims.event_count is not None, "the manifest lacks event_count")
     return manifest, sections
 

@@ -40,3 +40,15 @@ pub async fn start_mock_server(build_router: impl FnOnce(&str) -> axum::Router) 
     tokio::spawn(axum::serve(listener, build_router(&base_url)).into_future());
     base_url
 }
+
+/// Returns the bundle that a client assembles from `plan`, an earlier response to `request`, and from `cluster` as it is now.
+pub async fn fetch_planned_bundle(
+    cluster: &TestCluster,
+    plan: bytes::Bytes,
+    request: &cbb_api::query::ExportRequest,
+) -> bytes::Bytes {
+    let router = axum::Router::new().route(cbb_api::parts::EXPORT_PLAN_PATH, axum::routing::post(async || plan));
+    let mut config = cbb_api::ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
+    config.endpoints.insert(0, start_mock_server(|_| router).await);
+    cbb_retrieval::fetch_bundle(&cbb_api::Client::new(&config).unwrap(), request).await.unwrap()
+}

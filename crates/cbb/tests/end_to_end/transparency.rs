@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use cbb_api::parts::EXPORT_PLAN_PATH;
+use cbb_api::query::{ExportRequest, SelectionRequest};
 use cbb_merkle::merkle::{compute_root, hash_leaf};
 use cbb_merkle::{Checkpoint, Note};
 use jiff::Timestamp;
@@ -213,6 +215,44 @@ async fn every_branch_of_a_fork_is_witnessed() {
         assert_eq!(document["event_count"], branch_count);
         assert_eq!(list_field(&document["incomplete"], "reason").contains(&"fork"), branch_count > 1);
     }
+}
+
+/// The log counts by sequence number, so it cannot say that it has yet to reach the second branch.
+#[tokio::test]
+async fn export_is_witnessed_if_a_branch_arrives_just_before_it_or_between_its_plan_and_its_parts() {
+    const EVENT_COUNT: usize = 24_000;
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    let mut command = std::process::Command::new("cp");
+    assert!(command.arg("-a").args(["cart", "clone"].map(|name| cluster.get_path(name))).status().unwrap().success());
+    let record_events = async |directory: &str, count| {
+        let line = json!({"type": "move", "payload": directory.repeat(100)}).to_string() + "\n";
+        run_agent(&cluster, directory, "", &line.repeat(count)).await.assert_success();
+    };
+    record_events("cart", EVENT_COUNT).await;
+    let (from, to) = ("2020-01-01T00:00:00Z", "2200-01-01T00:00:00Z");
+    let options = format!("--site plant --from {from} --to {to}");
+    export_until(&cluster, &options, "first.cbb", "witnessed_before").await;
+    let request = ExportRequest::new(SelectionRequest {
+        site: "plant".into(),
+        from: from.into(),
+        to: to.into(),
+        ..SelectionRequest::default()
+    });
+    let client = cluster.nodes.client();
+    let plan = client.fetch_bytes(&cbb_api::Request::post(EXPORT_PLAN_PATH, &request)).await.unwrap();
+
+    record_events("clone", EVENT_COUNT / 2).await;
+    cluster.run(&format!("export {options} --output fork.cbb")).await.assert_success();
+    let document = verify_bundle(&cluster, "fork.cbb", "root.json").await.parse_json();
+    assert_eq!(document["event_count"], EVENT_COUNT + EVENT_COUNT / 2);
+    assert!(list_field(&document["incomplete"], "reason").contains(&"fork"), "{document}");
+
+    let bundle = crate::http::fetch_planned_bundle(&cluster, plan.clone(), &request).await;
+    assert!(bundle.len() > plan.len(), "the plan has no parts");
+    std::fs::write(cluster.get_path("planned.cbb"), bundle).unwrap();
+    assert_eq!(verify_bundle(&cluster, "planned.cbb", "root.json").await.parse_json()["event_count"], EVENT_COUNT);
 }
 
 #[tokio::test]

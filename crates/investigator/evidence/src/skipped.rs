@@ -20,22 +20,22 @@ pub struct SkippedEntries {
 }
 
 impl SkippedEntries {
-    /// Returns whether the second of three `summaries` links the others without a restart or an unmerged citation,
-    /// and shows every clock reading of its entries.
-    pub fn can_skip(summaries: [&Summary; 3]) -> bool {
+    /// Returns whether the second summary continues the first without a restart or an unmerged citation.
+    pub(crate) fn is_continued_regularly([previous, next]: [&Summary; 2]) -> bool {
         const REGULAR_FLAGS: u16 = SummaryFlags::URGENT.0 | SummaryFlags::RETAINED.0;
-        let is_continued = |[previous, next]: &[&Summary; 2]| {
-            previous.range.is_continued_by(&next.range)
-                && previous.first.boot == next.last.boot
-                && previous.last.monotonic_time <= next.first.monotonic_time
-                && previous.last.hlc < next.first.hlc
-        };
-        let has_type = |name| summaries[1].types.contains(&NameHash::new(name));
-        summaries.iter().all(|summary| summary.flags.0 & !REGULAR_FLAGS == 0)
-            && summaries.array_windows().all(is_continued)
-            && !has_type(system::CLOCK)
-            // A summary lacks an anchor whose node key was unknown at ingest.
-            && !(summaries[1].anchors.is_empty() && has_type(system::ANCHOR))
+        (previous.flags.0 | next.flags.0) & !REGULAR_FLAGS == 0
+            && previous.range.is_continued_by(&next.range)
+            && previous.first.boot == next.last.boot
+            && previous.last.monotonic_time <= next.first.monotonic_time
+            && previous.last.hlc < next.first.hlc
+    }
+
+    /// Returns whether `summary` links its neighbours regularly, and shows every clock reading of its entries.
+    pub fn can_skip([previous, summary, next]: [&Summary; 3]) -> bool {
+        let has_type = |name| summary.types.contains(&NameHash::new(name));
+        // A summary lacks an anchor whose node key was unknown at ingest.
+        let has_unknown_clocks = has_type(system::CLOCK) || (summary.anchors.is_empty() && has_type(system::ANCHOR));
+        !has_unknown_clocks && [[previous, summary], [summary, next]].into_iter().all(Self::is_continued_regularly)
     }
 
     /// Adds the entries of `summary`, the last of which is not later than `latest`.

@@ -14,7 +14,7 @@ use crate::streamed::Page;
 use crate::{CitedEntry, Selection, SkippedEntries, StreamedEntries, TimeBasis, Window};
 
 /// A page has at most this many stored bytes, unless it is one record.
-const PAGE_BYTES: usize = 704 << 10;
+const PAGE_BYTES: usize = 1280 << 10;
 /// The most records whose headers are searched for an entry inside one region.
 const MAX_PROBED_RECORDS: usize = 8;
 /// An honest robot's record that spans less than this has at most one anchor.
@@ -174,6 +174,7 @@ impl StreamPlanner {
             digest_secret: self.criteria.digest_secret,
             event_types: BTreeSet::new(),
             is_inside,
+            unneeded: if is_inside { self.list_unneeded_entries() } else { SequenceSet::default() },
             is_filtered: !self.criteria.types.is_empty(),
         };
         for &index in &self.candidates {
@@ -194,6 +195,34 @@ impl StreamPlanner {
         entries.sequences = entries.bounds.sequences.clone();
         entries.citations.sort_unstable();
         Some(entries)
+    }
+
+    /// Returns the regular records beyond the nearest pose on each side of the window, except the nearest anchor.
+    /// The index has only blocks of records, so it names seconds more than the window needs.
+    fn list_unneeded_entries(&self) -> SequenceSet {
+        let (window, count) = (self.criteria.window, self.records.len());
+        let before = (0..self.times.partition_point(|[_, last]| last.interval.is_before(window))).rev();
+        let after = self.times.partition_point(|[first, _]| !first.interval.is_after(window))..count;
+        let mut unneeded = Vec::new();
+        for side in [Vec::from_iter(before), Vec::from_iter(after)] {
+            let get_summary = |index: usize| &self.records[index].summary;
+            let is_regular = |[inner, outer]: &[usize; 2]| {
+                let (summary, pair) = (get_summary(*outer), [*inner.min(outer), *inner.max(outer)].map(get_summary));
+                SkippedEntries::is_continued_regularly(pair)
+                    && summary.subjects.is_empty()
+                    && !summary.flags.intersects(SummaryFlags::RETAINED)
+                    && !summary.types.contains(&NameHash::new(system::CLOCK))
+                    && !cbb_format::loss::is_declared(summary)
+            };
+            let run = &side[..side.len().min(1 + side.array_windows().take_while(|pair| is_regular(pair)).count())];
+            let bracket = run.iter().position(|&index| get_summary(index).bounds.is_some()).unwrap_or(0);
+            let Some(&anchor) = run.iter().skip(bracket).find(|&&index| !get_summary(index).anchors.is_empty()) else {
+                continue;
+            };
+            let indexes = run[bracket + 1..].iter().filter(|&&index| index != anchor);
+            unneeded.extend(indexes.map(|&index| get_summary(index).range.sequences));
+        }
+        unneeded.into()
     }
 
     /// Divides the consecutive records at `indexes`.

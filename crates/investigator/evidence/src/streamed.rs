@@ -30,6 +30,8 @@ pub struct StreamedEntries {
     pub(crate) event_types: BTreeSet<NameHash>,
     /// Whether an entry shows the robot inside the selected area. Otherwise none of them reports a new location.
     pub(crate) is_inside: bool,
+    /// Entries outside the window that an evaluation can do without.
+    pub unneeded: SequenceSet,
     /// Whether the selection has a type filter.
     pub(crate) is_filtered: bool,
 }

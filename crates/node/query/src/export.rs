@@ -26,7 +26,7 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long an export reads the log without a control plane. The log's records may be on unreachable nodes.
 const OUTAGE_PROOF_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_EXPORT_RETRIES: u32 = 5;
-/// Retry N waits N times this for a log that is behind. Together they exceed the interval of a shard's trees.
+/// The pause between retries while the log is behind. Those go on for [`WITNESS_TIMEOUT`].
 const LOG_RETRY_DELAY: Duration = Duration::from_millis(600);
 
 /// What a bundle needs beside its answer.
@@ -110,6 +110,7 @@ impl ScopedEngine {
     {
         let (mut log, mut retry_count) =
             (ProofSource { transparency: transparency.clone(), min_roster_time: i64::MIN, outage_deadline: None }, 0);
+        let deadline = Instant::now() + WITNESS_TIMEOUT;
         loop {
             let start_attempt = |session: Session| {
                 let is_cut_off = !session.is_state_confirmed && self.0.control.get_status().leader.is_none();
@@ -117,11 +118,13 @@ impl ScopedEngine {
                 attempt(session, ProofSource { outage_deadline, ..log.clone() })
             };
             let (result, evidence) = self.run_attempts(start_attempt).await?;
+            if evidence.is_log_behind && evidence.is_retryable && Instant::now() < deadline {
+                drop(result);
+                tokio::time::sleep(LOG_RETRY_DELAY).await;
+                continue;
+            }
             if !evidence.is_retryable || retry_count == MAX_EXPORT_RETRIES {
                 return Ok((result, evidence));
-            }
-            if evidence.is_log_behind {
-                tokio::time::sleep(LOG_RETRY_DELAY * retry_count).await;
             }
             if retry_count > 0 {
                 log.min_roster_time = self.0.platform.clock.get_wall_time();
@@ -158,6 +161,7 @@ async fn export_selection(
     };
     let (early_proofs, replies) = futures::join!(EarlyProofs::request(&loader, &plans, log), plan_streams);
     loader.add_streams(replies);
+    loader.streams.narrow_plans(&mut plans);
     early_proofs.align_plans(&mut plans);
     session.timer.end_phase("proofs");
     let loader = session.load_evidence(loader, plans).await?;

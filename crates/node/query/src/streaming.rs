@@ -94,7 +94,7 @@ impl Service {
 #[derive(Default)]
 pub(crate) struct Streams {
     /// Those whose robot is not loaded yet.
-    pub(crate) pending: BTreeMap<RobotId, StreamedEntries>,
+    pending: BTreeMap<RobotId, StreamedEntries>,
     /// The plans that read the streamed entries.
     plans: BTreeMap<RobotId, RobotPlan>,
 }
@@ -102,6 +102,15 @@ pub(crate) struct Streams {
 impl Streams {
     pub(crate) fn is_empty(&self) -> bool {
         self.plans.is_empty()
+    }
+
+    /// Removes from `plans` what the pending robots need not read outside the window.
+    pub(crate) fn narrow_plans(&self, plans: &mut [RobotPlan]) {
+        for plan in plans {
+            if let Some(entries) = self.pending.get(&plan.robot.id) {
+                select_entries(plan, |_, sequences| sequences.subtract(&entries.unneeded));
+            }
+        }
     }
 
     /// Removes the streamed entries from `plan`.

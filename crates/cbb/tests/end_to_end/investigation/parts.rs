@@ -191,21 +191,14 @@ async fn export_resumes_when_a_replica_is_unreachable_paused_or_killed() {
     assert!(payloads.len() == expected.len() && (2000..8000).contains(&payloads.difference(&expected).count()));
 
     for is_killed in [false, true] {
-        // The victim fails after the plan has given it parts, and a mock server repeats that plan.
+        // The victim fails after the plan has given it parts.
         let plan = client.fetch_bytes(&Request::post(EXPORT_PLAN_PATH, &request)).await.unwrap();
-        let url =
-            start_mock_server(|_| axum::Router::new().route(EXPORT_PLAN_PATH, axum::routing::post(async || plan)))
-                .await;
-        let mut config = ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
-        config.endpoints.insert(0, url);
         let victim = 1;
         match is_killed {
             true => cluster.nodes.kill_node(victim).await.unwrap(),
             false => cluster.nodes.pause_node(victim).unwrap(),
         }
-        assert!(
-            list_payloads(&cluster, fetch_bundle(&Client::new(&config).unwrap(), &request).await.unwrap()) == expected
-        );
+        assert!(list_payloads(&cluster, crate::http::fetch_planned_bundle(&cluster, plan, &request).await) == expected);
         if !is_killed {
             cluster.nodes.resume_node(victim).unwrap();
         }

@@ -11,7 +11,7 @@ use crate::{BundleVersion, VerifyError};
 pub const MAGIC: &[u8] = b"cbb bundle\n";
 /// The kind and the length.
 pub(super) const SECTION_PREFIX_BYTES: usize = 9;
-/// An export writes one section for each robot, or for about 700 KiB of a large one.
+/// An export writes one section for each robot, or for about 1 MiB of a large one.
 const MAX_SECTION_COUNT: usize = 1 << 22;
 /// The limit on a compressed block after decompression.
 const MAX_BLOCK_BYTES: usize = 256 << 20;

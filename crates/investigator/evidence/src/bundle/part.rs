@@ -10,7 +10,7 @@ use cbb_format::codec::{Reader, WriteExt};
 use cbb_format::limits::MAX_SEGMENT_BYTES;
 use cbb_format::{
     ChainId, ChainRange, DecodedSegment, FormatError, Hash, PublicKey, Segment, SequenceRange, SequenceSet, Signature,
-    SigningKey, StoredRecord, StreamClass, StreamKey, SummaryFlags, widen_to_salt_runs,
+    SigningKey, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags, widen_to_salt_runs,
 };
 use serde::{Deserialize, Serialize};
 
@@ -87,13 +87,13 @@ impl PartSection {
     /// Encodes the section that a manifest lists as `id`, from the ascending `records` that overlap its entries.
     pub fn encode(&self, id: Hash, records: &[StoredRecord], key: &SigningKey) -> Result<Bytes, FormatError> {
         let segments = self.extract_segments(records)?;
-        let mut bytes = Vec::with_capacity(segments.iter().map(|it| it.bytes.len() + 4).sum::<usize>() + 128);
+        let mut bytes = Vec::with_capacity(segments.iter().map(|it| it.len() + 4).sum::<usize>() + 128);
         bytes.put_u8(SectionKind::Part as u8);
         bytes.put_u64_le(0);
         bytes.put_slice(&id.0);
         for segment in &segments {
-            bytes.put_varint(segment.bytes.len() as u64);
-            bytes.put_slice(&segment.bytes);
+            bytes.put_varint(segment.len() as u64);
+            bytes.put_slice(segment);
         }
         let body_length = (bytes.len() - SECTION_PREFIX_BYTES + size_of::<Signature>()) as u64;
         bytes[1..SECTION_PREFIX_BYTES].copy_from_slice(&body_length.to_le_bytes());
@@ -102,84 +102,104 @@ impl PartSection {
         Ok(bytes.into())
     }
 
-    fn extract_segments(&self, records: &[StoredRecord]) -> Result<Vec<EvidenceSegment>, FormatError> {
-        let segments = follow_links(self.page.range, records)?;
+    fn extract_segments(&self, records: &[StoredRecord]) -> Result<Vec<Bytes>, FormatError> {
+        let pieces = follow_links(self.page.range, records)?;
         let (mut withheld, mut undisclosed) = (self.unlisted.clone(), self.undisclosed.clone());
         if self.redaction != Redaction::default() {
             let (mut ranges, mut decoded) = (withheld.get_ranges().to_vec(), DecodedSegment::default());
-            for (segment, _) in &segments {
-                decoded.decode_headers(segment)?;
+            for piece in &pieces {
+                decoded.decode_headers(&Segment::parse(piece.bytes.clone())?)?;
                 let flags =
                     decoded.iter_entries().map(|entry| self.redaction.applies_to(&self.robot, entry.event_type));
-                ranges.extend(collect_sequences(segment.sequences.first, flags).get_ranges());
+                ranges.extend(collect_sequences(piece.sequences.first, flags).get_ranges());
             }
             // A salt run can have its redacted entry in another page.
             (withheld, undisclosed) = (ranges.into(), SequenceSet::from_iter([SequenceRange::ALL]));
         }
-        let byte_count: usize = segments.iter().map(|(segment, _)| segment.get_bytes().len()).sum();
-        let has_small_segments = segments.len() * ENVELOPE_BYTES * MAX_ENVELOPE_SHARE > byte_count;
-        let sources = segments.iter().map(|(segment, record)| SourceSegment {
-            segment,
-            clocks: [record.get_summary().first, record.get_summary().last],
-            starts_boot: false,
-            is_mergeable: has_small_segments || withheld.overlaps(segment.sequences),
-            class: StreamClass::Sealed,
-            is_saved: true,
-            receipts: &[],
-            withheld: &withheld,
-        });
-        write_segments(&Vec::from_iter(sources), &undisclosed)
+        let byte_count: usize = pieces.iter().map(|piece| piece.bytes.len()).sum();
+        let has_small_segments = pieces.len() * ENVELOPE_BYTES * MAX_ENVELOPE_SHARE > byte_count;
+        let concealed = widen_to_salt_runs(undisclosed.get_ranges());
+        let is_unchanged = |piece: &Piece<'_>| !has_small_segments && !concealed.overlaps(piece.sequences);
+        let mut output = Vec::with_capacity(pieces.len());
+        for run in pieces.chunk_by(|left, right| is_unchanged(left) == is_unchanged(right)) {
+            let stored = run.iter().map(|piece| piece.bytes.clone());
+            if is_unchanged(&run[0]) {
+                output.extend(stored);
+                continue;
+            }
+            let segments = stored.map(Segment::parse).collect::<Result<Vec<_>, _>>()?;
+            let sources = segments.iter().zip(run).map(|(segment, Piece { summary, .. })| SourceSegment {
+                segment,
+                clocks: [summary.first, summary.last],
+                starts_boot: false,
+                is_mergeable: has_small_segments || withheld.overlaps(segment.sequences),
+                class: StreamClass::Sealed,
+                is_saved: true,
+                receipts: &[],
+                withheld: &withheld,
+            });
+            output.extend(write_segments(&Vec::from_iter(sources), &undisclosed)?.into_iter().map(|it| it.bytes));
+        }
+        Ok(output)
     }
 }
 
-/// Returns segments with exactly the entries of `range`, found by following its hashes back from the last one.
+/// A sealed segment with some or all entries of one stored record.
+struct Piece<'a> {
+    bytes: Bytes,
+    sequences: SequenceRange,
+    previous_hash: Hash,
+    /// That of the whole record.
+    summary: &'a Summary,
+}
+
+/// Returns pieces with exactly the entries of `range`, found by following its hashes back from the last one.
 /// A replica can have other record boundaries than the plan saw, and another branch of a fork beside this one.
-fn follow_links(range: ChainRange, records: &[StoredRecord]) -> Result<Vec<(Segment, &StoredRecord)>, FormatError> {
+fn follow_links(range: ChainRange, mut records: &[StoredRecord]) -> Result<Vec<Piece<'_>>, FormatError> {
     let ChainRange { sequences, previous_hash, last_hash } = range;
     let create_error = || FormatError::malformed("the stored records", format!("they lack entries among {sequences}"));
-    let removed = SummaryFlags(SummaryFlags::EXPIRED.0 | SummaryFlags::REDACTED.0);
-    let (mut segments, mut link) = (Vec::<(Segment, _)>::with_capacity(records.len()), (sequences.last, last_hash));
+    let (mut pieces, mut link) = (Vec::with_capacity(records.len()), (sequences.last, last_hash));
     while link.0 >= sequences.first {
-        let earlier = &records[..records.partition_point(|it| it.get_summary().range.sequences.first <= link.0)];
-        let mut candidates = (earlier.iter().rev()).filter(|it| {
-            it.get_summary().range.sequences.last >= link.0 && !it.get_summary().flags.intersects(removed)
-        });
-        let cut_record = |record| {
-            let segment = cut_at_link(record, range, link, segments.last().map(|(later, _)| later))?;
-            Some((segment, record))
-        };
-        let (segment, record) = candidates.find_map(cut_record).ok_or_else(create_error)?;
-        link = (segment.sequences.first - 1, segment.previous_hash);
-        segments.push((segment, record));
+        records = &records
+            [..records.iter().rposition(|it| it.get_summary().range.sequences.first <= link.0).map_or(0, |it| it + 1)];
+        let piece = records.iter().rev().find_map(|record| cut_at_link(record, range, link, pieces.last()));
+        let piece = piece.ok_or_else(create_error)?;
+        link = (piece.sequences.first - 1, piece.previous_hash);
+        pieces.push(piece);
     }
-    segments.reverse();
-    (link.1 == previous_hash).then_some(segments).ok_or_else(create_error)
+    pieces.reverse();
+    (link.1 == previous_hash).then_some(pieces).ok_or_else(create_error)
 }
 
-/// Returns a sealed segment of `record` within `range`, if it has the entry whose sequence and hash are `link`.
-/// It ends with that entry, or inside the `later` segment.
-fn cut_at_link(
-    record: &StoredRecord,
+/// Returns a piece of `record` within `range`, if it has the entry whose sequence and hash are `link`.
+/// The piece ends with that entry, or inside the `later` one.
+fn cut_at_link<'a>(
+    record: &'a StoredRecord,
     range: ChainRange,
     link: (u64, Hash),
-    later: Option<&Segment>,
-) -> Option<Segment> {
-    let (segment, held) = (Segment::parse(record.segment.clone()).ok()?, record.get_summary().range);
-    let has_entry = |segment: &Segment, (sequence, hash): (u64, Hash)| {
-        let (mut decoded, row) = (DecodedSegment::default(), (sequence - segment.sequences.first) as usize);
-        decoded.decode(segment).is_ok() && decoded.get_hashes().get(row) == Some(&hash)
-    };
-    let end = (held.sequences.last, held.last_hash);
-    let last = match segment.seals.iter().any(|seal| (seal.body.sequence, seal.body.hash) == link) {
-        true => link.0,
-        false => (end.0 > link.0 && has_entry(later?, end) && segment.get_final_seal().is_some()).then_some(end.0)?,
-    };
-    let sequences = SequenceRange::new(held.sequences.first.max(range.sequences.first), last);
-    if sequences == held.sequences {
-        return Some(segment);
+    later: Option<&Piece<'_>>,
+) -> Option<Piece<'a>> {
+    let (summary, removed) = (record.get_summary(), SummaryFlags(SummaryFlags::EXPIRED.0 | SummaryFlags::REDACTED.0));
+    let (held, end) = (summary.range, (summary.range.sequences.last, summary.range.last_hash));
+    if end.0 < link.0 || summary.flags.intersects(removed) {
+        return None;
     }
+    let parse = |bytes: &Bytes| Segment::parse(bytes.clone()).ok();
+    let ends_inside = |later: &Piece<'_>| {
+        let (mut decoded, row) = (DecodedSegment::default(), end.0.checked_sub(later.sequences.first)?);
+        decoded.decode(&parse(&later.bytes)?).ok()?;
+        (decoded.get_hashes().get(row as usize) == Some(&end.1)).then_some(end.0)
+    };
+    let is_sealed_at_link =
+        end == link || parse(&record.segment)?.seals.iter().any(|seal| (seal.body.sequence, seal.body.hash) == link);
+    let last = if is_sealed_at_link { link.0 } else { ends_inside(later?)? };
+    let sequences = SequenceRange::new(held.sequences.first.max(range.sequences.first), last);
     let previous_hash = if sequences.first == held.sequences.first { held.previous_hash } else { range.previous_hash };
-    Segment::parse(slice_segment(&segment, sequences, previous_hash).ok()?).ok()
+    let bytes = match sequences == held.sequences {
+        true => record.segment.clone(),
+        false => slice_segment(&parse(&record.segment)?, sequences, previous_hash).ok()?,
+    };
+    Some(Piece { bytes, sequences, previous_hash, summary })
 }
 
 fn get_signed_message(unsigned_section: &[u8]) -> Vec<u8> {
