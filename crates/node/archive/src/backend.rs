@@ -11,6 +11,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
 use crate::ArchiveError;
+use crate::direct_upload::get_temporary_path;
 
 /// The library's default of 30 s would fail the upload of one object below 25 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
@@ -118,12 +119,20 @@ impl Backend {
         matches!(&self.0, Location::Private(directory, _) if !directory.exists())
     }
 
+    /// Returns the file of the object at `path`, if the objects are in a directory.
+    pub(crate) fn get_file_path(&self, path: &str) -> Option<PathBuf> {
+        match &self.0 {
+            Location::Shared(_, Some(directory)) | Location::Private(directory, _) => Some(directory.join(path)),
+            Location::Shared(_, None) => None,
+        }
+    }
+
     /// Deletes the temporary file of an interrupted upload to `path`, which the library neither lists nor deletes.
     pub(crate) async fn delete_partial_upload(&self, path: &str) -> std::io::Result<()> {
-        let (Location::Shared(_, Some(directory)) | Location::Private(directory, _)) = &self.0 else {
+        let Some(file_path) = self.get_file_path(path) else {
             return Ok(());
         };
-        match tokio::fs::remove_file(directory.join(format!("{path}#1"))).await {
+        match tokio::fs::remove_file(get_temporary_path(&file_path)).await {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
             result => result,
         }

@@ -12,6 +12,7 @@ mod catalog;
 mod catalog_repair;
 mod cluster;
 mod codec;
+mod direct_upload;
 mod encrypted;
 mod envelope;
 mod error;

@@ -12,6 +12,7 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 
+use crate::direct_upload::upload_directly;
 use crate::identity::get_marker_path;
 use crate::{ArchiveError, Backend};
 
@@ -194,6 +195,16 @@ impl Objects {
     pub async fn write_verified(&self, path: String, bytes: impl Into<Chunks>) -> Result<ObjectName, ArchiveError> {
         let bytes = &bytes.into();
         self.check_write_access().await?;
+        if let Some(file_path) = self.backend.get_file_path(&path) {
+            let bytes = bytes.clone();
+            let result = tokio::task::spawn_blocking(move || upload_directly(&file_path, &bytes)).await;
+            if result
+                .unwrap_or_else(|error| Err(error.into()))
+                .map_err(|error| describe_failure("upload", &path, error))?
+            {
+                return self.check_location().await.map(|()| ObjectName { path, version: None });
+            }
+        }
         let object = self.upload(path, PutPayload::from_iter(bytes.iter().cloned())).await?;
         let compare = |start: usize| {
             let (object, end) = (&object, bytes.get_length().min(start + READ_BACK_BYTES));

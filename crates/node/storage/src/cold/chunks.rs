@@ -33,7 +33,7 @@ impl Chunks {
     }
 
     /// Returns the parts of the buffers that lie in `range`.
-    fn iter_range(&self, range: Range<usize>) -> impl Iterator<Item = &[u8]> {
+    pub fn iter_range(&self, range: Range<usize>) -> impl Iterator<Item = &[u8]> {
         let Range { start, end } = range;
         let chunks = self.0[self.0.partition_point(|(offset, bytes)| offset + bytes.len() <= start)..].iter();
         (chunks.take_while(move |(offset, _)| *offset < end))
