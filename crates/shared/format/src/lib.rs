@@ -30,7 +30,9 @@ pub use pose::Pose;
 pub use range::{ChainRange, SequenceRange, SequenceSet, StreamClass, StreamKey};
 pub use schema::{ChannelSchema, SchemaDefinition};
 pub use seal::{BoundingBox, Seal, SealBody};
-pub use segment::{Compression, DecodedSegment, Segment, SegmentBuilder, decode_batch, decode_run, widen_to_salt_runs};
+pub use segment::{
+    Compression, DecodedSegment, Segment, SegmentBuilder, decode_batch, decode_run, row_flags, widen_to_salt_runs,
+};
 pub use stored_record::{CitationDigest, RecordMetadata, StoredRecord, UncheckedMetadata};
 pub use summary::{AnchorSummary, ClockReading, NameHash, Summary, SummaryFlags};
 pub use time::{Beacon, NANOSECONDS_PER_SECOND, TimeInterval, Timestamp};

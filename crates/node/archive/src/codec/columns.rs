@@ -1,4 +1,4 @@
-//! The body of a columnar block: the compressed [`Layout`], the compressed headers, the signatures and the payloads.
+//! The body of a columnar block: the packed headers and [`Layout`], the signatures and the payloads.
 
 use cbb_format::codec::Reader;
 use cbb_format::limits::MAX_HEADER_SECTION_BYTES;
@@ -9,7 +9,8 @@ use cbb_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::compression::{read_compressed, write_compressed};
+use super::compression::read_compressed;
+use super::fields::{read_fields, write_fields};
 use super::payloads::{self, Payloads, TypeColumn};
 use super::{BlockCodec, FIELD};
 
@@ -19,6 +20,7 @@ const HASH_BATCH_RECORDS: usize = 16;
 const MAX_EXTRA_ROW_BYTES: usize = 3;
 
 /// What the headers do not tell. Times are relative to the `hlc` of the entry that they concern.
+/// [`super::fields`] follows the postcard encoding of this and its rows.
 #[derive(Serialize, Deserialize)]
 struct Layout {
     stream: StreamKey,
@@ -144,11 +146,14 @@ pub(super) struct Columns {
 }
 
 impl Columns {
-    pub(super) fn read(body: &[u8]) -> Result<Self, FormatError> {
+    pub(super) fn read(body: &[u8], has_packed_fields: bool) -> Result<Self, FormatError> {
         let mut reader = Reader::new(FIELD, body);
-        let layout: Layout = postcard::from_bytes(&read_compressed(&mut reader)?)
-            .map_err(|error| FormatError::malformed(FIELD, error))?;
-        let header_segment = Segment::parse(read_compressed(&mut reader)?.into())?;
+        let (layout, header_segment) = match has_packed_fields {
+            true => read_fields(&mut reader)?,
+            false => (read_compressed(&mut reader)?, read_compressed(&mut reader)?),
+        };
+        let layout: Layout = postcard::from_bytes(&layout).map_err(|error| FormatError::malformed(FIELD, error))?;
+        let header_segment = Segment::parse(header_segment.into())?;
         let (mut headers, mut types) = (DecodedSegment::default(), TypeColumn::default());
         headers.decode_headers(&header_segment)?;
         if headers.get_entry_count() != layout.payload_lengths.len() {
@@ -189,7 +194,7 @@ impl Columns {
 
 impl BlockCodec {
     /// Returns the body of a columnar block.
-    pub(super) fn encode_columns(&self, inputs: &[Input<'_>]) -> Vec<u8> {
+    pub(super) fn encode_columns(&self, inputs: &[Input<'_>]) -> Option<Vec<u8>> {
         let Summary { stream, range, .. } = *inputs[0].record.get_summary();
         let mut headers = SegmentBuilder::new(stream.chain, range.sequences.first, range.previous_hash);
         let (mut payloads, mut types) = (Vec::new(), TypeColumn::default());
@@ -203,14 +208,13 @@ impl BlockCodec {
             records: inputs.iter().map(|input| RecordRow::new(input.record, &input.segment, &input.decoded)).collect(),
             payload_lengths: payloads.iter().map(|payload| payload.len() as u32).collect(),
         };
-        let mut body = Vec::new();
+        let mut body = Vec::with_capacity(inputs.iter().map(|input| input.record.segment.len()).sum());
         let layout_bytes = postcard::to_stdvec(&layout).expect("serialization to a Vec cannot fail");
-        write_compressed(&layout_bytes, self.level, &mut body);
-        write_compressed(&headers.finish(Compression::None), self.level, &mut body);
+        write_fields(&headers.finish(Compression::None), &layout_bytes, &mut body)?;
         let seals = inputs.iter().flat_map(|input| &input.segment.seals);
         seals.for_each(|seal| body.extend_from_slice(&seal.signature.0));
         payloads::write_payloads(self, &types, &payloads, &mut body);
-        body
+        Some(body)
     }
 
     pub(super) fn rebuild_records(&self, columns: &Columns) -> Result<Vec<StoredRecord>, FormatError> {
@@ -264,14 +268,14 @@ mod tests {
     fn no_changed_bit_that_alters_a_record_matches_the_inputs() {
         let (records, codec) = (TestChain::generate(1, 12).build_records(4), BlockCodec::new(DIGEST_SECRET));
         let inputs = decode_inputs(&records).unwrap();
-        let mut body = codec.encode_columns(&inputs);
-        let columns = Columns::read(&body).unwrap();
+        let mut body = codec.encode_columns(&inputs).unwrap();
+        let columns = Columns::read(&body, true).unwrap();
         assert!(columns.matches_inputs(&inputs));
         let (expected, mut mismatch_count) = (codec.rebuild_records(&columns).unwrap(), 0);
         assert!(expected.iter().map(StoredRecord::get_summary).eq(records.iter().map(StoredRecord::get_summary)));
         for bit in 0..body.len() * 8 {
             body[bit / 8] ^= 1 << (bit % 8);
-            match Columns::read(&body) {
+            match Columns::read(&body, true) {
                 Ok(columns) if columns.matches_inputs(&inputs) => {
                     assert!(codec.rebuild_records(&columns).unwrap() == expected, "bit={bit}");
                 }

@@ -8,7 +8,9 @@
 
 mod columns;
 mod compression;
+mod fields;
 mod payloads;
+mod range_coder;
 
 use bytes::{Buf, Bytes};
 use cbb_format::codec::{compute_checksum, verify_checksum};
@@ -21,7 +23,9 @@ use compression::FAST_LEVEL;
 const FIELD: &str = "cold block";
 /// Concatenated stored records: tombstones, and whatever the columnar kind does not reproduce.
 const KIND_VERBATIM: u8 = 0;
-const KIND_COLUMNAR: u8 = 1;
+/// As [`KIND_COLUMNAR`], with zstd in place of packed fields. Only release 0.1.0 wrote it.
+const KIND_UNPACKED: u8 = 1;
+const KIND_COLUMNAR: u8 = 2;
 /// A smaller block continues across a zone change.
 const MIN_ZONE_INTERVAL_BLOCK_BYTES: usize = 16 << 10;
 /// The configured level is used if it saves this share of a sample, which is taken only if it is a
@@ -102,15 +106,15 @@ impl BlockCodec {
         let Ok(sample) = decode_inputs(&group[..group.len().min(record_count as usize)]) else {
             return FAST_LEVEL;
         };
-        let measure = |level| Self { level, ..*self }.encode_columns(&sample).len();
+        let measure = |level| Self { level, ..*self }.encode_columns(&sample).map_or(0, |body| body.len());
         let is_smaller = measure(self.level) * 100 < measure(FAST_LEVEL) * (100 - MIN_SAVING_PERCENT);
         if is_smaller { self.level } else { FAST_LEVEL }
     }
 
     fn encode_block(&self, records: Vec<StoredRecord>) -> ColdBlock {
         let encode = |inputs: Vec<Input<'_>>| {
-            let body = self.encode_columns(&inputs);
-            Columns::read(&body).is_ok_and(|columns| columns.matches_inputs(&inputs)).then_some(body)
+            let body = self.encode_columns(&inputs)?;
+            Columns::read(&body, true).is_ok_and(|columns| columns.matches_inputs(&inputs)).then_some(body)
         };
         let bytes = match decode_inputs(&records).ok().and_then(encode) {
             Some(body) => finish_block(KIND_COLUMNAR, &body),
@@ -131,7 +135,9 @@ impl BlockCodec {
         verify_checksum(FIELD, &body, checksum)?;
         match body.try_get_u8().map_err(describe_truncation)? {
             KIND_VERBATIM => StoredRecord::parse_all(&body),
-            KIND_COLUMNAR => self.rebuild_records(&Columns::read(&body)?),
+            kind @ (KIND_UNPACKED | KIND_COLUMNAR) => {
+                self.rebuild_records(&Columns::read(&body, kind == KIND_COLUMNAR)?)
+            }
             actual => {
                 Err(FormatError::UnsupportedVersion { field: "cold block kind", actual, supported: KIND_COLUMNAR })
             }

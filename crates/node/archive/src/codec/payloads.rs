@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::BufMut;
+use cbb_format::FormatError;
 use cbb_format::codec::{Reader, WriteExt};
 use cbb_format::limits::MAX_SEGMENT_BYTES;
-use cbb_format::{FormatError, Name};
 
 use super::compression::{FAST_LEVEL, append_decompressed, read_compressed, write_compressed};
 use super::{BlockCodec, FIELD};
 
+const LINEAR_TYPE_COUNT: usize = 16;
 const MIN_TRANSPOSED_ROWS: usize = 16;
 /// Each group is a zstd frame of its own.
 const MIN_TRANSPOSED_BYTES: usize = 2 << 10;
@@ -22,19 +23,28 @@ const SAMPLE_BYTES: usize = 8 << 10;
 
 /// The type of each entry, numbered in order of first use.
 #[derive(Default)]
-pub(super) struct TypeColumn {
-    numbers: BTreeMap<Name, u32>,
+pub(super) struct TypeColumn<'a> {
+    /// Most blocks have no other types, and comparing with these is faster than a search.
+    first_types: Vec<&'a str>,
+    later_numbers: BTreeMap<&'a str, u32>,
     rows: Vec<u32>,
 }
 
-impl TypeColumn {
-    pub fn push(&mut self, event_type: &str) {
-        let next_number = self.numbers.len() as u32;
-        let number = self.numbers.get(event_type).copied();
-        self.rows.push(number.unwrap_or_else(|| {
-            self.numbers.insert(event_type.into(), next_number);
-            next_number
-        }));
+impl<'a> TypeColumn<'a> {
+    fn get_type_count(&self) -> usize {
+        self.first_types.len() + self.later_numbers.len()
+    }
+
+    pub fn push(&mut self, event_type: &'a str) {
+        let next_number = self.get_type_count() as u32;
+        self.rows.push(match self.first_types.iter().position(|known| *known == event_type) {
+            Some(number) => number as u32,
+            None if self.first_types.len() < LINEAR_TYPE_COUNT => {
+                self.first_types.push(event_type);
+                next_number
+            }
+            None => *self.later_numbers.entry(event_type).or_insert(next_number),
+        });
     }
 }
 
@@ -50,10 +60,15 @@ struct Group {
 type Member = (u32, usize, usize);
 
 /// Returns the payloads of `lengths` in entry order, sorted by type.
-fn list_members(types: &TypeColumn, lengths: impl Iterator<Item = usize>) -> Vec<Member> {
-    let rows = types.rows.iter().zip(lengths).enumerate();
-    let mut members: Vec<_> = rows.map(|(index, (number, length))| (*number, length, index)).collect();
-    members.sort_by_key(|member| member.0);
+fn list_members(types: &TypeColumn<'_>, lengths: impl Iterator<Item = usize>) -> Vec<Member> {
+    let mut offsets = vec![0; types.get_type_count() + 1];
+    types.rows.iter().for_each(|number| offsets[*number as usize + 1] += 1);
+    (1..offsets.len()).for_each(|number| offsets[number] += offsets[number - 1]);
+    let mut members = vec![Member::default(); types.rows.len()];
+    for (index, (number, length)) in types.rows.iter().zip(lengths).enumerate() {
+        members[offsets[*number as usize]] = (*number, length, index);
+        offsets[*number as usize] += 1;
+    }
     members
 }
 
@@ -96,8 +111,10 @@ fn choose_group(payloads: &[&[u8]], members: &[Member]) -> Option<Group> {
     if members.len() < MIN_TRANSPOSED_ROWS || members.len() * width < MIN_TRANSPOSED_BYTES {
         return None;
     }
-    let sample = members.iter().take((SAMPLE_BYTES / width).max(MIN_TRANSPOSED_ROWS));
-    let rows: Vec<&[u8]> = sample.map(|member| payloads[member.2]).collect();
+    let mut indexes: Vec<usize> = members.iter().map(|member| member.2).collect();
+    indexes.sort_unstable();
+    let sample = indexes.iter().take((SAMPLE_BYTES / width).max(MIN_TRANSPOSED_ROWS));
+    let rows: Vec<&[u8]> = sample.map(|index| payloads[*index]).collect();
     let measure = |bytes: &[u8]| {
         let mut output = Vec::new();
         write_compressed(bytes, FAST_LEVEL, &mut output);
@@ -113,10 +130,10 @@ fn choose_group(payloads: &[&[u8]], members: &[Member]) -> Option<Group> {
 }
 
 /// Writes `payloads`, which have `types`.
-pub(super) fn write_payloads(codec: &BlockCodec, types: &TypeColumn, payloads: &[&[u8]], output: &mut Vec<u8>) {
+pub(super) fn write_payloads(codec: &BlockCodec, types: &TypeColumn<'_>, payloads: &[&[u8]], output: &mut Vec<u8>) {
     let mut members = list_members(types, payloads.iter().map(|payload| payload.len()));
     let mut members_by_length = members.clone();
-    members_by_length.sort_unstable();
+    members_by_length.sort_unstable_by_key(|member| u64::from(member.0) << 32 | member.1 as u64);
     let groups: Vec<Group> = (members_by_length.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)))
         .filter(|_| codec.transposes)
         .filter_map(|members| choose_group(payloads, members))
@@ -142,14 +159,14 @@ pub(super) struct Payloads {
 
 impl Payloads {
     /// Reads the result of [`write_payloads`].
-    pub fn read(reader: &mut Reader<'_>, types: &TypeColumn, lengths: &[u32]) -> Result<Self, FormatError> {
+    pub fn read(reader: &mut Reader<'_>, types: &TypeColumn<'_>, lengths: &[u32]) -> Result<Self, FormatError> {
         let total_length = lengths.iter().map(|length| *length as usize).sum();
         FormatError::check_limit("payload bytes of a cold block", total_length, MAX_SEGMENT_BYTES)?;
         let mut members = list_members(types, lengths.iter().map(|length| *length as usize));
         let (mut bytes, mut order) = (Vec::with_capacity(total_length), Vec::with_capacity(lengths.len()));
         for _ in 0..reader.read_count(FIELD, lengths.len())? {
             let group = Group {
-                type_number: reader.read_count(FIELD, types.numbers.len())? as u32,
+                type_number: reader.read_count(FIELD, types.get_type_count())? as u32,
                 width: reader.read_count(FIELD, total_length)?,
                 has_differences: reader.read_bool()?,
             };

@@ -17,7 +17,7 @@ pub use verification::{decode_batch, decode_run};
 
 /// The bits of the flags varint that starts each row of the header section. The common ones fit
 /// in its first byte.
-mod row_flags {
+pub mod row_flags {
     pub const POSE: u64 = 1 << 0;
     pub const CITATIONS: u64 = 1 << 1;
     pub const NEW_ZONE: u64 = 1 << 2;
