@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use super::inventory::{Inventory, list_robots};
 use crate::context::Context;
 
-/// A range that is still growing is compared by hash in one round of this many. Writes reach every
-/// replica and reveal forks themselves, so this is only a second line of detection.
-const GROWING_RANGE_COMPARISON_PERIOD: u32 = 64;
+/// A range that is still growing is compared by hash in one of this many comparisons with a peer. Writes reach
+/// every replica and reveal forks themselves, so this is only a second line of detection.
+const GROWING_RANGE_COMPARISON_PERIOD: u32 = 32;
 
 /// Saved or partly saved entries that fewer than three replicas hold.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -30,34 +30,43 @@ pub(super) fn start(context: &Arc<Context>) {
     context.tasks.spawn(run_rounds(context.clone()));
 }
 
-fn has_range(inventory: Option<&Arc<Inventory>>, key: &StreamKey, range: &ChainRange) -> bool {
-    inventory.and_then(|inventory| inventory.find_stream(key)).is_some_and(|stream| stream.ranges.contains(range))
+fn has_range(inventory: &Option<Arc<Inventory>>, key: &StreamKey, range: &ChainRange) -> bool {
+    inventory
+        .as_ref()
+        .and_then(|inventory| inventory.find_stream(key))
+        .is_some_and(|stream| stream.ranges.contains(range))
 }
 
+/// Each round compares a shard with one of its other replicas, in turn. Both have whatever is saved and missing here.
 async fn run_rounds(context: Arc<Context>) {
-    let mut history: [BTreeMap<(ShardId, NodeId), Arc<Inventory>>; 2] = Default::default();
+    let mut history = BTreeMap::<(ShardId, NodeId), [Option<Arc<Inventory>>; 2]>::new();
     for round in 0_u32.. {
         let state = context.control.get_state();
         let mut shards = context.list_current_shards(&state);
         shards.retain(|shard| !context.needs_recovery(&state, shard));
-        let inventories = context.refresh_inventories(&state, &shards).await;
+        history.retain(|(id, peer), _| shards.iter().any(|shard| shard.id == *id && shard.replicas.contains(peer)));
+        let choose_peer = |peers: &mut Vec<NodeId>| {
+            peers.rotate_left(round as usize % 2);
+            // A peer that the control plane does not hear may still answer this node.
+            if context.control.is_node_live(peers[0]) {
+                peers.truncate(1);
+            }
+        };
+        let inventories = context.refresh_inventories(&state, &shards, &choose_peer).await;
         // What a peer listed may still be on its way here, so it is compared an interval later.
         tokio::time::sleep(context.options.anti_entropy_interval).await;
-        let mut compared = BTreeMap::new();
         for ((shard, peer), inventory) in inventories {
             // A range is compared once, in the round in which it has stopped growing.
-            let [previous, earlier] = history.each_ref().map(|inventories| inventories.get(&(shard, peer)));
-            let should_compare = |key: &StreamKey, range: &ChainRange| match has_range(previous, key, range) {
-                true => !has_range(earlier, key, range),
-                false => key.robot.0.wrapping_add(round).is_multiple_of(GROWING_RANGE_COMPARISON_PERIOD),
+            let [previous, earlier] = history.remove(&(shard, peer)).unwrap_or_default();
+            let should_compare = |key: &StreamKey, range: &ChainRange| match has_range(&previous, key, range) {
+                true => !has_range(&earlier, key, range),
+                false => key.robot.0.wrapping_add(round / 2).is_multiple_of(GROWING_RANGE_COMPARISON_PERIOD),
             };
             match context.fetch_inventory(peer, &inventory, should_compare).await {
-                Ok(()) => drop(compared.insert((shard, peer), inventory)),
+                Ok(()) => drop(history.insert((shard, peer), [Some(inventory), previous])),
                 Err(error) => tracing::info!(%error, %peer, %shard, "cannot repair from a peer"),
             }
         }
-        history.swap(0, 1);
-        history[0] = compared;
         context.report_stored_streams(&state, &shards).await;
     }
 }
@@ -67,16 +76,18 @@ impl Context {
         state.shards.iter_node(self.node_id).filter(|shard| shard.replicas.contains(&self.node_id)).collect()
     }
 
-    /// Returns and caches the inventories of the other replicas that answer.
+    /// Returns and caches the inventories of the other replicas that `choose_peers` keeps and that answer.
     async fn refresh_inventories(
         &self,
         state: &ControlState,
         shards: &[&Arc<Shard>],
+        choose_peers: &(impl Fn(&mut Vec<NodeId>) + Sync),
     ) -> Vec<((ShardId, NodeId), Arc<Inventory>)> {
         let mut fetches = Vec::new();
         for shard in shards {
             fetches.push(async move {
-                let peers: Vec<_> = shard.replicas.into_iter().filter(|node| *node != self.node_id).collect();
+                let mut peers: Vec<_> = shard.replicas.into_iter().filter(|node| *node != self.node_id).collect();
+                choose_peers(&mut peers);
                 let inventories = self.fetch_inventories(&peers, state, &list_robots(state, shard)).await;
                 inventories
                     .into_iter()
@@ -117,7 +128,7 @@ impl Context {
         let state = self.control.get_state();
         let shards = self.list_current_shards(&state);
         let local_streams: Vec<_> = shards.iter().map(|shard| self.list_streams(&list_robots(&state, shard))).collect();
-        let answers: BTreeMap<_, _> = self.refresh_inventories(&state, &shards).await.into_iter().collect();
+        let answers: BTreeMap<_, _> = self.refresh_inventories(&state, &shards, &|_| ()).await.into_iter().collect();
         let cache = self.repair.last_inventories.0.lock().clone();
         let mut missing = MissingCopies::default();
         for (shard, streams) in shards.iter().zip(local_streams) {
