@@ -42,6 +42,16 @@ impl<K: Eq + Hash, V: Clone> WeightedCache<K, V> {
         self.0.insert(key, (value, weight.max(1) as u64));
     }
 
+    /// Removes the values whose keys fail `predicate`. Other calls wait meanwhile.
+    pub fn retain(&self, predicate: impl Fn(&K) -> bool) {
+        self.0.retain(|key, _| predicate(key));
+    }
+
+    /// Returns the total weight of the values.
+    pub fn get_weight(&self) -> u64 {
+        self.0.weight()
+    }
+
     /// Removes the value of `key`.
     pub fn remove(&self, key: &K) {
         self.0.remove(key);

@@ -176,9 +176,24 @@ pub(crate) async fn run_monitor(tables: Arc<Tables>) {
     }
 }
 
+/// Evicts the metadata and index pages of removed files. They would fill the caches of a node with little hot data.
+async fn evict_removed_files(reader: &Reader) {
+    let catalog = reader.tables.streams.get_catalog();
+    let evict = move |disk: &Disk| {
+        let manifest = &catalog.manifest;
+        // The random id of an object is almost surely higher.
+        let is_present = |id: FileId| {
+            id > manifest.last_file_id || manifest.files.contains_key(&id) || manifest.open_logs.contains_key(&id)
+        };
+        disk.metadata_cache.retain(|location| is_present(location.file));
+        disk.page_cache.retain(|(_, location)| is_present(location.file));
+    };
+    reader.disk.run_read(evict).await;
+}
+
 /// Collects garbage until the store fails or closes.
 pub(crate) async fn run_garbage_collector(reader: Reader) {
-    let mut deadlines = BTreeMap::<FileId, Instant>::new();
+    let (mut deadlines, mut file_ids) = (BTreeMap::<FileId, Instant>::new(), Vec::<FileId>::new());
     while reader.disk.check_failure().is_ok() {
         tokio::time::sleep(MAINTENANCE_INTERVAL * 5).await;
         let is_space_low =
@@ -193,6 +208,11 @@ pub(crate) async fn run_garbage_collector(reader: Reader) {
                 tracing::warn!(%error, "cannot collect garbage");
                 break;
             }
+        }
+        let catalog = reader.tables.streams.get_catalog();
+        let previous_ids = std::mem::replace(&mut file_ids, catalog.manifest.files.keys().copied().collect());
+        if previous_ids.iter().any(|id| !catalog.manifest.files.contains_key(id)) {
+            evict_removed_files(&reader).await;
         }
     }
 }

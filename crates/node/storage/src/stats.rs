@@ -26,6 +26,8 @@ pub struct StoreStats {
     pub archived_bytes: u64,
     /// The part of `stored_bytes` in indexes.
     pub index_bytes: u64,
+    /// The memory of the cached metadata and index pages.
+    pub cached_bytes: u64,
     /// Free space on the disk, at most a second old.
     pub available_bytes: u64,
     pub file_count: u64,

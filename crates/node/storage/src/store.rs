@@ -314,6 +314,7 @@ impl Store {
             stored_bytes: log_lengths.iter().sum(),
             archived_bytes: 0,
             index_bytes: 0,
+            cached_bytes: disk.metadata_cache.get_weight() + disk.page_cache.get_weight(),
             available_bytes: counters.available_bytes.get(),
             file_count: (catalog.manifest.files.len() + log_lengths.len()) as u64,
             stream_count: streams.count_streams() as u64,

@@ -1,12 +1,13 @@
 //! What passes leave in the archive and on the disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cbb_archive::{Archive, ArchiveOptions, Backend, RetentionPlan};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{SequenceRange, StoredRecord, Timestamp};
 use cbb_platform::MemoryFileSystem;
-use cbb_storage::testing::{TestChain, create_memory_platform};
+use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
 use cbb_storage::{Priority, Store, StoreConfig};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
@@ -29,6 +30,22 @@ pub async fn archive_records(store: &Store, archive: &Archive, records: Vec<Stor
     store.insert(records, Priority::Bulk).await.unwrap();
     archive.archive_records(Timestamp::MAX, |_| ()).await.unwrap();
     archive.release_copies().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn caches_keep_nothing_of_archived_files() {
+    let ((store, archive, _), chain) = (open_memory_node().await, TestChain::generate(0, 5000));
+    store.insert(chain.build_records(10), Priority::Live).await.unwrap();
+    store.flush().await.unwrap();
+    read_stream(&store, &chain.stream).await.unwrap();
+    // The paused clock skips to the store's next collection of garbage.
+    let wait_for_collection = || tokio::time::sleep(Duration::from_secs(10));
+    wait_for_collection().await;
+    let hot_bytes = store.get_stats().cached_bytes;
+    archive_records(&store, &archive, Vec::new()).await;
+    wait_for_collection().await;
+    let cold_bytes = store.get_stats().cached_bytes;
+    assert!(cold_bytes * 20 < hot_bytes, "cold_bytes={cold_bytes}, hot_bytes={hot_bytes}");
 }
 
 #[tokio::test(start_paused = true)]
