@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::query::table::{EventTable, Row};
+use super::query::table::{EventTable, Rows};
 use crate::context::Context;
 use crate::destination::Destination;
 
@@ -90,15 +90,16 @@ impl EventListReader {
         }
     }
 
-    /// Returns the row of each event.
-    pub async fn read_rows(mut self, table: &EventTable) -> anyhow::Result<Vec<Row>> {
-        let mut rows = Vec::new();
+    /// Returns the row of each event. The first events start their notes with `notes`.
+    pub async fn read_rows(mut self, table: &EventTable, notes: &[String]) -> anyhow::Result<Rows> {
+        let mut rows = Rows::default();
         loop {
             let line = self.read_line().await?;
             if line == LAST_LINE {
                 return Ok(rows);
             }
-            rows.extend(table.build_rows(line.strip_suffix(b",\n").unwrap_or(&line))?);
+            let note = notes.get(rows.get_count()).map(String::as_str);
+            table.add_json_rows(line.strip_suffix(b",\n").unwrap_or(&line), note, &mut rows)?;
         }
     }
 

@@ -79,8 +79,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         reader.copy_json(&header, &mut stdout).await?;
     } else {
         let mut table = EventTable::new(&header.get_time_zone()?)?;
-        let rows = reader.read_rows(&table).await?;
-        let events = table.format_rows(rows);
+        let rows = reader.read_rows(&table, &[]).await?;
+        let events = table.format_rows(&rows);
         let text = match &request.other_event {
             None => describe_ancestors(&header.parse_fields()?, &table, &events),
             Some(other) => describe_relation(&request.event, other, &header.parse_fields()?, &events),

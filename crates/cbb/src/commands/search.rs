@@ -7,7 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 
 use super::event_list::EventListReader;
 use super::query::offline::{self, BundleArguments};
-use super::query::table::{EventTable, add_note};
+use super::query::table::EventTable;
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template, start_spinner};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
@@ -108,14 +108,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         reader.copy_json(&header, &mut stdout).await?;
     } else {
         let mut table = EventTable::new(&response.time_zone)?;
-        let mut rows = reader.read_rows(&table).await?;
-        if response.sites.len() > 1 {
-            rows.iter_mut().zip(&response.event_sites).for_each(|(row, site)| add_note(row, &format!("site {site}")));
-        }
+        let sites = response.event_sites.iter().filter(|_| response.sites.len() > 1);
+        let rows = reader.read_rows(&table, &Vec::from_iter(sites.map(|site| format!("site {site}")))).await?;
         let has_counts = print_counts(request.count_by.unwrap_or_default(), &response)?;
-        let separator = if has_counts || !rows.is_empty() { "\n" } else { "" };
-        stdout
-            .write_bytes(format!("{}{separator}{}", table.format_rows(rows), describe_matches(&response)).as_bytes())?;
+        let separator = if has_counts || rows.get_count() > 0 { "\n" } else { "" };
+        stdout.write_bytes(
+            format!("{}{separator}{}", table.format_rows(&rows), describe_matches(&response)).as_bytes(),
+        )?;
     }
     stdout.commit()?;
     Ok(if response.timed_out { ExitStatus::Incomplete } else { ExitStatus::Success })

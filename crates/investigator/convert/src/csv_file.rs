@@ -3,8 +3,6 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use cbb_evidence::{Answer, Event, TimeWriter, write_citation_array};
 
 use crate::encoder::decode_text;
@@ -65,18 +63,16 @@ impl FileEncoder for CsvEncoder {
     }
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<Vec<u8>, ExportError> {
-        let mut output = Vec::with_capacity(2 * Self::PART_BYTES);
+        let (output, mut payloads) = (Vec::with_capacity(2 * Self::PART_BYTES), answer.payload_reader());
+        let mut writer = RowWriter { output, ..RowWriter::default() };
         if positions.start == 0 {
-            output.extend_from_slice(HEADER.as_bytes());
+            writer.output.extend_from_slice(HEADER.as_bytes());
         }
-        let mut writer = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
-        let (mut row, mut payloads) = (Row::default(), answer.payload_reader());
         for position in positions {
             let event = answer.get_event(position);
-            row.set_event(position, &event, payloads.read(&event)?);
-            writer.write_byte_record(&row.cells).expect("all rows have the same length");
+            writer.write_event(position, &event, payloads.read(&event)?);
         }
-        Ok(writer.into_inner().expect("writing to a Vec cannot fail"))
+        Ok(writer.output)
     }
 
     fn append_part((): &mut (), part: Vec<u8>) -> Result<Vec<u8>, ExportError> {
@@ -88,19 +84,19 @@ impl FileEncoder for CsvEncoder {
     }
 }
 
-/// The reusable buffers of one row.
+/// Appends cells, each with a comma after it.
 #[derive(Default)]
-struct Row {
-    cells: csv::ByteRecord,
+struct RowWriter {
+    output: Vec<u8>,
+    /// The JSON of the next cell.
     cell: Vec<u8>,
     base64_text: String,
     /// For `earliest`, `latest` and `wall_time`.
     time_writers: [TimeWriter; 3],
 }
 
-impl Row {
-    fn set_event(&mut self, position: usize, event: &Event<'_>, payload: Option<&[u8]>) {
-        self.cells.clear();
+impl RowWriter {
+    fn write_event(&mut self, position: usize, event: &Event<'_>, payload: Option<&[u8]>) {
         self.push_integer(position as u64);
         self.push_text(event.robot());
         self.push_hash(event.chain().0);
@@ -123,7 +119,7 @@ impl Row {
             event.header().flags.observed,
             payload.is_none(),
         ] {
-            self.cells.push_field(if is_set { b"true" } else { b"false" });
+            self.push_plain(if is_set { b"true" } else { b"false" });
         }
         self.push_text(event.source().unwrap_or_default());
         let pose = event.pose().map(|pose| <[f64; 3]>::from(pose.to_metres()));
@@ -137,14 +133,17 @@ impl Row {
         self.push_text(decode_text(payload).filter(|text| text.len() <= MAX_PAYLOAD_TEXT_BYTES).unwrap_or_default());
         let mut base64_text = std::mem::take(&mut self.base64_text);
         base64_text.clear();
-        BASE64_STANDARD.encode_string(payload, &mut base64_text);
-        self.push_guarded(&base64_text, needs_apostrophe(&base64_text));
+        base64_simd::STANDARD.encode_append(payload, &mut base64_text);
+        self.output.extend(needs_apostrophe(&base64_text).then_some(b'\''));
+        self.push_plain(base64_text.as_bytes());
         self.base64_text = base64_text;
         let delays = Vec::from_iter(event.citations().map(|citation| event.compute_delay(&citation)));
         for (_, get_bound) in DELAY_COLUMNS {
             let bounds = Vec::from_iter(delays.iter().map(|delay| delay.and_then(get_bound)));
             self.push_json(Some(bounds).filter(|bounds| !bounds.is_empty()));
         }
+        self.output.pop();
+        self.output.extend_from_slice(b"\r\n");
     }
 
     /// Pushes the JSON in `cell`, in which a semicolon can only be part of a string.
@@ -152,42 +151,35 @@ impl Row {
         if self.cell.contains(&b';') {
             self.cell = Vec::from_iter(self.cell.split(|&byte| byte == b';')).join(&br"\u003b"[..]);
         }
-        self.push_cell();
+        append_quoted(&self.cell, false, &mut self.output);
+        self.cell.clear();
     }
 
-    fn push_cell(&mut self) {
-        self.cells.push_field(&self.cell);
-        self.cell.clear();
+    /// Pushes `text`, which needs no quotes.
+    fn push_plain(&mut self, text: &[u8]) {
+        self.output.extend_from_slice(text);
+        self.output.push(b',');
     }
 
     fn push_text(&mut self, text: &str) {
         let escaped = escape_formulas(text);
-        self.push_guarded(&escaped, needs_apostrophe(text) && !escaped.starts_with('\''));
-    }
-
-    fn push_guarded(&mut self, text: &str, has_apostrophe: bool) {
-        if !has_apostrophe {
-            return self.cells.push_field(text.as_bytes());
-        }
-        self.cell.push(b'\'');
-        self.cell.extend_from_slice(text.as_bytes());
-        self.push_cell();
+        append_quoted(escaped.as_bytes(), needs_apostrophe(text) && !escaped.starts_with('\''), &mut self.output);
     }
 
     fn push_integer(&mut self, value: u64) {
-        self.cells.push_field(itoa::Buffer::new().format(value).as_bytes());
+        self.push_plain(itoa::Buffer::new().format(value).as_bytes());
     }
 
     fn push_hash(&mut self, hash: [u8; 32]) {
-        let mut text = [0; 64];
-        hex::encode_to_slice(hash, &mut text).expect("the array has the encoded length");
-        self.cells.push_field(&text);
+        hex_simd::encode_append(hash, &mut self.output, hex_simd::AsciiCase::Lower);
+        self.output.push(b',');
     }
 
     fn push_time(&mut self, writer_index: usize, time: i64) {
         self.time_writers[writer_index].write(time, &mut self.cell);
         // The writer produces a JSON string; the cell is its contents.
-        self.cells.push_field(&self.cell[1..self.cell.len() - 1]);
+        self.output.extend_from_slice(&self.cell[1..self.cell.len() - 1]);
+        self.output.push(b',');
         self.cell.clear();
     }
 
@@ -197,6 +189,21 @@ impl Row {
         }
         self.push_json_cell();
     }
+}
+
+/// Appends a cell with `text` and its comma, in quotes if RFC 4180 requires them.
+fn append_quoted(text: &[u8], has_apostrophe: bool, output: &mut Vec<u8>) {
+    let needs_quotes = text.iter().fold(false, |is_found, byte| is_found | matches!(byte, b',' | b'"' | b'\r' | b'\n'));
+    output.extend(needs_quotes.then_some(b'"'));
+    output.extend(has_apostrophe.then_some(b'\''));
+    let mut start = 0;
+    for quote_index in memchr::memchr_iter(b'"', if needs_quotes { text } else { &[] }) {
+        // The next piece starts with the same quote, which doubles it.
+        output.extend_from_slice(&text[start..=quote_index]);
+        start = quote_index;
+    }
+    output.extend_from_slice(&text[start..]);
+    output.extend_from_slice(if needs_quotes { b"\"," } else { b"," });
 }
 
 /// Inserts an apostrophe wherever a spreadsheet could start a formula in `text`: at its start, and after

@@ -72,8 +72,8 @@ pub(crate) fn encode_coverage(answer: &Answer) -> String {
 
 /// Returns `payload` if it is UTF-8 without control characters other than tabs and line ends.
 pub(crate) fn decode_text(payload: &[u8]) -> Option<&str> {
-    let is_binary = |byte: &u8| byte.is_ascii_control() && !matches!(byte, b'\t' | b'\n' | b'\r');
-    str::from_utf8(payload).ok().filter(|_| !payload.iter().any(is_binary))
+    let is_binary = |byte: &u8| byte.is_ascii_control() & !matches!(byte, b'\t' | b'\n' | b'\r');
+    str::from_utf8(payload).ok().filter(|_| !payload.iter().fold(false, |is_found, byte| is_found | is_binary(byte)))
 }
 
 /// An output that can be drained while a library's writer owns a clone of it.

@@ -95,10 +95,8 @@ fn build_integers(values: impl Iterator<Item = u64>) -> ArrayRef {
 fn build_hashes(hashes: impl ExactSizeIterator<Item = [u8; 32]>) -> ArrayRef {
     const HEX_LENGTH: usize = 64;
     let offsets = OffsetBuffer::from_lengths(std::iter::repeat_n(HEX_LENGTH, hashes.len()));
-    let mut text = vec![0; hashes.len() * HEX_LENGTH];
-    for (hash, output) in hashes.zip(text.chunks_exact_mut(HEX_LENGTH)) {
-        hex::encode_to_slice(hash, output).expect("the slice has the encoded length");
-    }
+    let mut text = Vec::with_capacity(hashes.len() * HEX_LENGTH);
+    hashes.for_each(|hash| hex_simd::encode_append(hash, &mut text, hex_simd::AsciiCase::Lower));
     Arc::new(StringArray::new(offsets, text.into(), None))
 }
 

@@ -32,10 +32,15 @@ impl TimeWriter {
             self.prefix.truncate(self.prefix.len() - Self::SUFFIX.len());
         }
         let mut suffix = Self::SUFFIX;
-        let mut remainder = time.rem_euclid(Self::NANOSECONDS_PER_MINUTE) as u64;
-        for index in [11, 10, 9, 8, 7, 6, 5, 4, 3, 1, 0] {
-            suffix[index] += (remainder % 10) as u8;
-            remainder /= 10;
+        let remainder = time.rem_euclid(Self::NANOSECONDS_PER_MINUTE);
+        let (seconds, fraction) = (remainder / NANOSECONDS_PER_SECOND, (remainder % NANOSECONDS_PER_SECOND) as u32);
+        // Short independent groups of digits are computed in parallel.
+        let groups = [(0..2, seconds as u32), (3..6, fraction / 1_000_000), (6..9, fraction / 1000), (9..12, fraction)];
+        for (indexes, mut value) in groups {
+            for index in indexes.rev() {
+                suffix[index] += (value % 10) as u8;
+                value /= 10;
+            }
         }
         output.extend_from_slice(self.prefix.as_bytes());
         output.extend_from_slice(&suffix);
@@ -170,15 +175,25 @@ fn write_value(prefix: &[u8], value: &impl serde::Serialize, output: &mut Vec<u8
     serde_json::to_writer(output, value).expect("writing to a Vec cannot fail");
 }
 
+#[inline(always)]
 fn write_string(prefix: &[u8], text: Option<&str>, output: &mut Vec<u8>) {
-    write_value(prefix, &text, output);
+    let needs_escape = |text: &str| text.bytes().any(|byte| byte < b' ' || byte == b'"' || byte == b'\\');
+    let Some(text) = text.filter(|text| !needs_escape(text)) else {
+        return write_value(prefix, &text, output);
+    };
+    output.extend_from_slice(prefix);
+    output.push(b'"');
+    output.extend_from_slice(text.as_bytes());
+    output.push(b'"');
 }
 
+#[inline(always)]
 fn write_integer(prefix: &[u8], value: u64, output: &mut Vec<u8>) {
     output.extend_from_slice(prefix);
     output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
 }
 
+#[inline(always)]
 fn write_hash(prefix: &[u8], hash: &[u8; 32], output: &mut Vec<u8>) {
     output.extend_from_slice(prefix);
     output.push(b'"');

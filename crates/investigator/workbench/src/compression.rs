@@ -2,6 +2,7 @@
 
 use axum::http::HeaderMap;
 use axum::http::header::ACCEPT_ENCODING;
+use cbb_spill::SpillVec;
 
 /// Returns whether a request with `headers` permits the content coding `zstd`.
 pub fn accepts_zstd(headers: &HeaderMap) -> bool {
@@ -15,11 +16,12 @@ pub fn accepts_zstd(headers: &HeaderMap) -> bool {
 
 /// Returns the first byte of every `width`-byte element of `column`, then every second byte and so on, each as its
 /// difference from the byte before it. Neighbouring events differ little, so this compresses a third better.
-pub fn apply_byte_delta(column: &[u8], width: usize) -> Vec<u8> {
-    let (mut filtered, mut previous) = (Vec::with_capacity(column.len()), 0);
-    for byte_index in 0..width {
-        let bytes = column.chunks_exact(width).map(|element| element[byte_index]);
-        filtered.extend(bytes.map(|byte| byte.wrapping_sub(std::mem::replace(&mut previous, byte))));
+pub fn apply_byte_delta(column: &[u8], width: usize) -> SpillVec<u8> {
+    let (mut filtered, mut previous) = (SpillVec::from_iter(std::iter::repeat_n(0, column.len())), 0);
+    for (byte_index, plane) in filtered.chunks_exact_mut((column.len() / width).max(1)).enumerate() {
+        for (difference, element) in plane.iter_mut().zip(column.chunks_exact(width)) {
+            *difference = element[byte_index].wrapping_sub(std::mem::replace(&mut previous, element[byte_index]));
+        }
     }
     filtered
 }

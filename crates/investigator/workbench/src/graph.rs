@@ -6,9 +6,10 @@
 use std::ops::{Index, IndexMut, Range};
 
 use cbb_evidence::{Answer, CitationStatus, Event, EventId, Interval};
+use cbb_spill::SpillVec;
 
 /// One value for each loaded entry of an answer.
-pub struct EntryTable<T>(Vec<Vec<T>>);
+pub struct EntryTable<T>(Vec<SpillVec<T>>);
 
 impl<T> Index<EventId> for EntryTable<T> {
     type Output = T;
@@ -53,15 +54,15 @@ struct Vertex {
 pub struct Graph<'a> {
     pub answer: &'a Answer,
     vertices: EntryTable<Vertex>,
-    edges: Vec<Edge>,
+    edges: SpillVec<Edge>,
 }
 
 impl<'a> Graph<'a> {
     pub fn new(answer: &'a Answer) -> Self {
-        let causal_order: Vec<EventId> = answer.loaded_events().map(|event| event.id()).collect();
+        let causal_order: SpillVec<EventId> = answer.loaded_events().map(|event| event.id()).collect();
         let mut lengths = vec![0; causal_order.iter().map(|id| id.track as usize + 1).max().unwrap_or(0)];
         causal_order.iter().for_each(|id| lengths[id.track as usize] += 1);
-        let mut edges = Vec::new();
+        let mut edges = SpillVec::new();
         let mut create_vertex = |id| {
             let (event, first_edge) = (answer.get_event_by_id(id), edges.len() as u32);
             edges.extend(list_edges(&event));
@@ -101,7 +102,9 @@ impl<'a> Graph<'a> {
     }
 
     pub fn create_table<T: Clone>(&self, value: T) -> EntryTable<T> {
-        EntryTable(self.vertices.0.iter().map(|track| vec![value.clone(); track.len()]).collect())
+        EntryTable(
+            self.vertices.0.iter().map(|track| std::iter::repeat_n(value.clone(), track.len()).collect()).collect(),
+        )
     }
 }
 
@@ -159,8 +162,9 @@ mod tests {
 
     /// Returns the times of a cause and of an effect that cites it.
     fn order_pair(cause: Interval, effect: Interval) -> [i64; 2] {
-        let create_track =
-            |interval, edges| vec![Vertex { time: get_midpoint(interval).unwrap(), latest: interval.latest, edges }];
+        let create_track = |interval, edges| {
+            SpillVec::from_iter([Vertex { time: get_midpoint(interval).unwrap(), latest: interval.latest, edges }])
+        };
         let mut vertices = EntryTable(vec![create_track(cause, 0..0), create_track(effect, 0..1)]);
         let ids = [0, 1].map(|track| EventId { track, index: 0 });
         order_times(&mut vertices, &[Edge { cause: Some(ids[0]), kind: EdgeKind::Cited }], &ids);

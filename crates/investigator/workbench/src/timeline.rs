@@ -1,8 +1,10 @@
 //! An answer without payloads, as columns that a browser uses without parsing them.
 //! `docs/api.md` specifies the layout.
 
+use bytes::Bytes;
 use cbb_evidence::{Answer, AnswerSummary, Event, EventId, EvidenceError, TimeBasis, format_time};
 use cbb_format::{ChainId, ChannelSchema};
+use cbb_spill::SpillVec;
 use indexmap::IndexSet;
 use serde::Serialize;
 
@@ -15,6 +17,10 @@ use crate::tracks::group_by_track;
 const ALIGNMENT: usize = 8;
 /// The `edge_cause` of a citation whose target the timeline does not have.
 const NO_EVENT: u32 = u32::MAX;
+/// Less than a nanosecond, so that `time` still increases along every edge.
+const TIME_STEP_MS: f64 = 1.0 / (1 << 20) as f64;
+/// Less than a microsecond.
+const WALL_TIME_STEP_MS: f64 = 1.0 / (1 << 10) as f64;
 
 #[derive(Serialize)]
 struct Header<'a> {
@@ -64,41 +70,47 @@ struct SchemaEntry<'a> {
 /// Little-endian values.
 #[derive(Default)]
 struct Columns {
-    time: Vec<u8>,
-    earliest_offset: Vec<u8>,
-    latest_offset: Vec<u8>,
-    wall_time: Vec<u8>,
-    sequence: Vec<u8>,
-    hash_prefix: Vec<u8>,
-    type_index: Vec<u8>,
-    flags: Vec<u8>,
-    pose_event: Vec<u8>,
-    pose: Vec<u8>,
-    edge_cause: Vec<u8>,
-    edge_effect: Vec<u8>,
-    edge_kind: Vec<u8>,
-    time_basis: Vec<u8>,
+    time: SpillVec<u8>,
+    earliest_offset: SpillVec<u8>,
+    latest_offset: SpillVec<u8>,
+    wall_time: SpillVec<u8>,
+    sequence: SpillVec<u8>,
+    hash_prefix: SpillVec<u8>,
+    type_index: SpillVec<u8>,
+    flags: SpillVec<u8>,
+    pose_event: SpillVec<u8>,
+    pose: SpillVec<u8>,
+    edge_cause: SpillVec<u8>,
+    edge_effect: SpillVec<u8>,
+    edge_kind: SpillVec<u8>,
+    time_basis: SpillVec<u8>,
 }
 
 fn subtract_to_ms(time: i64, origin: i64) -> f64 {
     time.saturating_sub(origin) as f64 / 1e6
 }
 
+/// Rounds to a power of two, which clears the low bits. They would be half of the compressed timeline.
+fn round_ms(time_ms: f64, step_ms: f64) -> f64 {
+    (time_ms / step_ms).round_ties_even() * step_ms
+}
+
 impl Columns {
     fn push_event(&mut self, event: &Event<'_>, type_index: usize, time: i64, origin: i64) {
         let (header, interval) = (event.header(), event.interval());
         if let Some(pose) = header.pose {
-            self.pose_event.extend((self.flags.len() as u32).to_le_bytes());
-            self.pose.extend(<[f64; 3]>::from(pose.to_metres()).map(f64::to_le_bytes).as_flattened());
+            self.pose_event.extend_from_slice(&(self.flags.len() as u32).to_le_bytes());
+            self.pose.extend_from_slice(<[f64; 3]>::from(pose.to_metres()).map(f64::to_le_bytes).as_flattened());
         }
         let encode_offset = |other: i64| (subtract_to_ms(other, time) as f32).to_le_bytes();
-        self.time.extend(subtract_to_ms(time, origin).to_le_bytes());
-        self.earliest_offset.extend(encode_offset(interval.earliest));
-        self.latest_offset.extend(encode_offset(interval.latest));
-        self.wall_time.extend(subtract_to_ms(header.wall_time, origin).to_le_bytes());
-        self.sequence.extend(header.sequence.to_le_bytes());
-        self.hash_prefix.extend(event.hash().0[..4].iter().rev());
-        self.type_index.extend((type_index as u32).to_le_bytes());
+        self.time.extend_from_slice(&round_ms(subtract_to_ms(time, origin), TIME_STEP_MS).to_le_bytes());
+        self.earliest_offset.extend_from_slice(&encode_offset(interval.earliest));
+        self.latest_offset.extend_from_slice(&encode_offset(interval.latest));
+        self.wall_time
+            .extend_from_slice(&round_ms(subtract_to_ms(header.wall_time, origin), WALL_TIME_STEP_MS).to_le_bytes());
+        self.sequence.extend_from_slice(&header.sequence.to_le_bytes());
+        self.hash_prefix.extend(event.hash().0.into_iter().take(4).rev());
+        self.type_index.extend_from_slice(&(type_index as u32).to_le_bytes());
         let flags = [
             header.flags.urgent,
             event.is_context(),
@@ -112,13 +124,13 @@ impl Columns {
     }
 
     fn push_edge(&mut self, cause: u32, effect: u32, kind: EdgeKind) {
-        self.edge_cause.extend(cause.to_le_bytes());
-        self.edge_effect.extend(effect.to_le_bytes());
+        self.edge_cause.extend_from_slice(&cause.to_le_bytes());
+        self.edge_effect.extend_from_slice(&effect.to_le_bytes());
         self.edge_kind.push(kind as u8);
     }
 
     /// Returns each column's name, the width of its elements in bytes, and its bytes.
-    fn into_named(self) -> [(&'static str, usize, Vec<u8>); 14] {
+    fn into_named(self) -> [(&'static str, usize, SpillVec<u8>); 14] {
         [
             ("time", 8, self.time),
             ("earliest_offset", 4, self.earliest_offset),
@@ -139,7 +151,7 @@ impl Columns {
 }
 
 /// Encodes the listed events of `answer`, track by track, and returns the consecutive parts of the response.
-pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Vec<u8>>, EvidenceError> {
+pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Bytes>, EvidenceError> {
     let graph = Graph::new(answer);
     let (tracks, mut indexes) = (group_by_track(&graph), graph.create_table(NO_EVENT));
     (0..).zip(tracks.values().flatten()).for_each(|(index, &id)| indexes[id] = index);
@@ -188,10 +200,14 @@ pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Vec<u
     };
 
     let header = serde_json::to_vec(&header).expect("all keys are strings");
-    let mut parts = vec![[&(header.len() as u32).to_le_bytes()[..], &header].concat()];
+    let mut parts = vec![SpillVec::from_iter((header.len() as u32).to_le_bytes().into_iter().chain(header))];
     parts.extend(columns.map(|(_, width, bytes)| if is_byte_delta { apply_byte_delta(&bytes, width) } else { bytes }));
-    parts.iter_mut().for_each(|part| part.resize(part.len().next_multiple_of(ALIGNMENT), 0));
-    Ok(parts)
+    let pad = |mut part: SpillVec<u8>| {
+        let length = part.len().next_multiple_of(ALIGNMENT);
+        part.resize(length, 0);
+        part.into()
+    };
+    Ok(parts.into_iter().map(pad).collect())
 }
 
 /// Returns the last listed event before the branch of `id` left its parent. A fork usually starts

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use cbb_evidence::{Event, EventId};
+use cbb_spill::SpillVec;
 
 use crate::graph::Graph;
 
@@ -21,8 +22,8 @@ impl<'a> TrackKey<'a> {
 }
 
 /// Returns the listed events of each track, in chain order. Tracks are sorted by robot name.
-pub fn group_by_track<'a>(graph: &Graph<'a>) -> BTreeMap<TrackKey<'a>, Vec<EventId>> {
-    let mut tracks = BTreeMap::<_, Vec<_>>::new();
+pub fn group_by_track<'a>(graph: &Graph<'a>) -> BTreeMap<TrackKey<'a>, SpillVec<EventId>> {
+    let mut tracks = BTreeMap::<_, SpillVec<_>>::new();
     for event in graph.iter_events().filter(Event::is_listed) {
         tracks.entry(TrackKey::new(&event)).or_default().push(event.id());
     }

@@ -73,7 +73,7 @@ where
     let encode = async move {
         let parts =
             platform.run_blocking(WorkClass::Query, move || encode_timeline((*answer).as_ref(), is_byte_delta)).await;
-        Ok::<_, io::Error>(stream::iter(parts.map_err(io::Error::other)?).map(|part| Ok(part.into())))
+        Ok::<_, io::Error>(stream::iter(parts.map_err(io::Error::other)?).map(Ok))
     };
     stream::once(encode).try_flatten().boxed()
 }

@@ -4,23 +4,28 @@ pub mod offline;
 pub mod table;
 
 use std::path::PathBuf;
-use std::pin::pin;
+use std::sync::Arc;
 
 use anyhow::Context as _;
 use bytes::Bytes;
 use cbb_api::query::{QueryFormat, ResultCounts, ResultSummary};
+use cbb_evidence::Answer;
+use cbb_http::query::count_result;
+use cbb_http::query_encoding::encode_answer;
+use cbb_platform::Platform;
 use cbb_retrieval::QueryReply;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
 
 use self::offline::BundleArguments;
-use self::table::EventTable;
+use self::table::{ALIGNED_ROW_COUNT, EventTable, Rows};
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::selection::{SelectionArguments, read_unknown_type, warn_of_unknown_types};
 
-/// The JSON that is turned into table rows at once, and so sets the first column widths.
+/// The JSON that is turned into table rows at once.
 const TABLE_BATCH_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_TABLE_BATCHES: usize = 8;
 
@@ -83,12 +88,6 @@ impl Format {
     }
 }
 
-/// A result in the encoding of the HTTP API, from a cluster or from a bundle.
-pub struct EncodedResult {
-    counts: ResultCounts,
-    chunks: BoxStream<'static, anyhow::Result<Bytes>>,
-}
-
 /// Runs the command.
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let mut destination = Destination::open(arguments.output.as_deref())?;
@@ -104,17 +103,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             cbb_retrieval::start_query(&context.create_client()?, selection, format).await?
         }
     };
-    let EncodedResult { counts, mut chunks } = match reply {
-        QueryReply::Evaluated(answer) => {
-            warn_of_unknown_types(answer.get_summary().unknown_types.clone());
-            offline::encode_answer(*answer, format)
-        }
+    let (counts, unknown_types) = match &reply {
+        QueryReply::Evaluated(answer) => (count_result(answer), answer.get_summary().unknown_types.clone()),
         QueryReply::Rendered(response) => {
-            warn_of_unknown_types(read_unknown_type(&response));
-            let counts = ResultCounts::from_response(&response)?;
-            EncodedResult { counts, chunks: response.into_stream().err_into().boxed() }
+            (ResultCounts::from_response(response)?, Vec::from_iter(read_unknown_type(response)))
         }
     };
+    warn_of_unknown_types(unknown_types);
     let has_line_per_event = matches!(format, QueryFormat::Json | QueryFormat::Jsonl);
     if has_line_per_event {
         progress.set_length(counts.event_count);
@@ -128,11 +123,12 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         }
         progress.inc(if has_line_per_event { memchr::memchr_iter(b'\n', chunk).count() } else { chunk.len() } as u64);
     };
-    let mut chunks = chunks.by_ref().inspect_ok(report_progress).boxed();
-
     let note = match arguments.format {
-        Format::Json => copy_chunks(chunks, &mut destination).await.map(|()| String::new())?,
+        Format::Json => copy_chunks(encode_reply(reply, format).inspect_ok(report_progress).boxed(), &mut destination)
+            .await
+            .map(|()| String::new())?,
         Format::Jsonl | Format::Csv | Format::Parquet | Format::Mcap | Format::McapRaw | Format::Perfetto => {
+            let mut chunks = encode_reply(reply, format).inspect_ok(report_progress).boxed();
             let (summary, rest) = read_summary(&mut chunks).await?;
             destination.write_bytes(&rest)?;
             copy_chunks(chunks, &mut destination).await?;
@@ -142,7 +138,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             let summary: ResultSummary = serde_json::from_value(summary)?;
             EventTable::new(&summary.time_zone)?.format_coverage(&summary)
         }
-        Format::Table => write_table(chunks, &mut destination, counts).await.map(|()| String::new())?,
+        Format::Table => write_table(reply, &mut destination, &progress, counts).await.map(|()| String::new())?,
     };
     destination.commit()?;
     progress.finish_and_clear();
@@ -152,6 +148,19 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
 }
 
 type Chunks<'a> = BoxStream<'a, anyhow::Result<Bytes>>;
+
+/// Returns the body that a node sends for a request with `summary_line`.
+fn encode_reply(reply: QueryReply, format: QueryFormat) -> Chunks<'static> {
+    match reply {
+        QueryReply::Evaluated(answer) => {
+            let answer = Arc::new(answer);
+            // The process ends after the output, which is faster than freeing the answer.
+            std::mem::forget(answer.clone());
+            encode_answer(Platform::system(), answer, format, true).err_into().boxed()
+        }
+        QueryReply::Rendered(response) => response.into_stream().err_into().boxed(),
+    }
+}
 
 async fn copy_chunks(mut chunks: Chunks<'_>, destination: &mut Destination) -> anyhow::Result<()> {
     while let Some(chunk) = chunks.try_next().await? {
@@ -184,23 +193,51 @@ fn write_coverage_file(output: &Destination, summary: &serde_json::Value) -> any
     destination.commit()
 }
 
+type RowsJob = Box<dyn FnOnce(&EventTable) -> anyhow::Result<Rows> + Send>;
+
+fn split_answer(answer: Answer) -> impl Iterator<Item = anyhow::Result<RowsJob>> {
+    let (starts, answer) = ((0..answer.len()).step_by(ALIGNED_ROW_COUNT), Arc::new(answer));
+    std::mem::forget(answer.clone());
+    starts.map(move |start| {
+        let (positions, answer) = (start..answer.len().min(start + ALIGNED_ROW_COUNT), answer.clone());
+        Ok(Box::new(move |table: &EventTable| table.build_rows(&answer, positions)) as RowsJob)
+    })
+}
+
 async fn write_table(
-    mut chunks: Chunks<'_>,
+    reply: QueryReply,
     destination: &mut Destination,
+    progress: &ProgressBar,
     counts: ResultCounts,
 ) -> anyhow::Result<()> {
-    let (summary, rest) = read_summary(&mut chunks).await?;
+    let (summary, jobs) = match reply {
+        QueryReply::Evaluated(answer) => {
+            (serde_json::to_value(answer.get_summary())?, stream::iter(split_answer(*answer)).boxed())
+        }
+        reply => {
+            let mut chunks = encode_reply(reply, QueryFormat::Jsonl);
+            let (summary, rest) = read_summary(&mut chunks).await?;
+            let create_job = |lines: Vec<u8>| -> RowsJob {
+                let mut rows = Rows::default();
+                Box::new(move |table| table.add_json_rows(&lines, None, &mut rows).map(|()| rows))
+            };
+            (
+                summary,
+                join_lines(stream::iter([Ok(rest.into())]).chain(chunks).fuse().boxed()).map_ok(create_job).boxed(),
+            )
+        }
+    };
     let summary: ResultSummary = serde_json::from_value(summary)?;
     let mut table = EventTable::new(&summary.time_zone)?;
     let row_builder = table.clone();
-    let build_rows = |batch: Vec<u8>| {
+    let build_rows = |job: RowsJob| {
         let row_builder = row_builder.clone();
-        tokio::task::spawn_blocking(move || row_builder.build_rows(&batch)).map(|result| result?)
+        tokio::task::spawn_blocking(move || job(&row_builder)).map(|result| result?)
     };
-    let batches = join_lines(stream::iter([Ok(rest.into())]).chain(chunks).fuse().boxed());
-    let mut batches = pin!(batches.map_ok(build_rows).try_buffered(MAX_CONCURRENT_TABLE_BATCHES));
+    let mut batches = jobs.map_ok(build_rows).try_buffered(MAX_CONCURRENT_TABLE_BATCHES);
     while let Some(rows) = batches.try_next().await? {
-        destination.write_bytes(table.format_rows(rows).as_bytes())?;
+        destination.write_bytes(table.format_rows(&rows).as_bytes())?;
+        progress.inc(rows.get_count() as u64);
     }
     let separator = if counts.event_count > 0 { "\n" } else { "" };
     let footer = format!("{separator}events: {}\n{}", counts.event_count, table.format_coverage(&summary));

@@ -1,16 +1,11 @@
 //! Answers from an exported bundle, without a cluster.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use cbb_api::query::{QueryFormat, SelectionRequest};
+use cbb_api::query::SelectionRequest;
 use cbb_evidence::{Answer, DecodeOptions, Selection};
-use cbb_http::query::{convert_selection, count_result};
-use cbb_http::query_encoding;
-use cbb_platform::Platform;
-use futures::{StreamExt, TryStreamExt};
+use cbb_http::query::convert_selection;
 
-use super::EncodedResult;
 use crate::commands::verify::open_bundle;
 use crate::exit::BadInput;
 use crate::selection::SelectionArguments;
@@ -79,11 +74,4 @@ pub fn select_answer(answer: Answer, arguments: &SelectionArguments) -> Result<A
         return Ok(answer);
     }
     answer.reselect(selection).map_err(BadInput::new)
-}
-
-/// Encodes `answer` exactly as a node does for a request with `summary_line`.
-pub fn encode_answer(answer: Answer, format: QueryFormat) -> EncodedResult {
-    let counts = count_result(&answer);
-    let chunks = query_encoding::encode_answer(Platform::system(), Arc::new(Box::new(answer)), format, true);
-    EncodedResult { counts, chunks: chunks.err_into().boxed() }
 }

@@ -1,10 +1,14 @@
 //! Events and coverage as text for people.
 
 use std::borrow::Cow;
+use std::fmt::Write;
+use std::ops::Range;
 
 use base64_simd::STANDARD;
-use cbb_api::query::{CitationRow, EventRow, ResultSummary};
+use cbb_api::query::{EventRow, ResultSummary};
+use cbb_evidence::{Answer, Delay, Interval};
 use jiff::Timestamp;
+use jiff::fmt::temporal::DateTimePrinter;
 use jiff::tz::TimeZone;
 
 use crate::output::escape_control_characters;
@@ -14,9 +18,57 @@ const HEADINGS: [&str; 7] = ["TIME", "ERROR", "EVENT", "TYPE", "ZONE", "NOTES", 
 const MAX_COLUMN_WIDTH: usize = 44;
 const PAYLOAD_PREVIEW_CHARACTERS: usize = 60;
 const MAX_LISTED_CITATIONS: usize = 3;
+const FLAG_NOTES: [&str; 6] = ["context", "not saved", "forked", "unsealed", "after revocation", "observed"];
+/// The first rows all have the same column widths.
+pub const ALIGNED_ROW_COUNT: usize = 1000;
+const TIME_PRINTER: DateTimePrinter = DateTimePrinter::new().precision(Some(3));
 
-/// The cells of one event.
-pub type Row = [String; HEADINGS.len()];
+/// The cells of some events.
+#[derive(Default)]
+pub struct Rows {
+    text: String,
+    /// Row by row: the range of each cell in `text`, and its number of characters.
+    cells: Vec<(Range<usize>, usize)>,
+}
+
+impl Rows {
+    /// Returns the number of rows.
+    pub fn get_count(&self) -> usize {
+        self.cells.len() / HEADINGS.len()
+    }
+
+    fn push_cell(&mut self, write: impl FnOnce(&mut String) -> std::fmt::Result) {
+        let start = self.text.len();
+        write(&mut self.text).expect("writing to a String cannot fail");
+        let is_plain = self.text[start..].bytes().fold(true, |is_plain, byte| is_plain & matches!(byte, b' '..=b'~'));
+        if !is_plain && let Cow::Owned(escaped) = escape_control_characters(&self.text[start..]) {
+            self.text.replace_range(start.., &escaped);
+        }
+        let character_count = if is_plain { self.text.len() - start } else { self.text[start..].chars().count() };
+        self.cells.push((start..self.text.len(), character_count));
+    }
+}
+
+/// What a row shows of an event, from its JSON or from an answer.
+struct TableEvent<'a, Citations> {
+    bounds: Option<[Timestamp; 2]>,
+    robot: &'a str,
+    sequence: u64,
+    event_type: &'a str,
+    zone: Option<&'a str>,
+    note: Option<&'a str>,
+    /// Whether each of [`FLAG_NOTES`] applies.
+    flags: [bool; FLAG_NOTES.len()],
+    citations: Citations,
+    payload: Option<&'a [u8]>,
+}
+
+struct TableCitation<'a> {
+    robot: Option<&'a str>,
+    sequence: u64,
+    status: &'a str,
+    delay: Option<Delay>,
+}
 
 /// Formats events in batches. Columns only ever grow, so later batches stay aligned.
 #[derive(Clone)]
@@ -32,32 +84,105 @@ impl EventTable {
         Ok(Self { time_zone: TimeZone::get(time_zone)?, widths: [0; HEADINGS.len()], has_headings: false })
     }
 
-    /// Returns the rows of the events in `json_lines`. Batches can be built on several threads.
-    pub fn build_rows(&self, json_lines: &[u8]) -> anyhow::Result<Vec<Row>> {
-        let events = serde_json::Deserializer::from_str(str::from_utf8(json_lines)?).into_iter();
-        events.map(|event| Ok(self.build_cells(&event?))).collect()
+    /// Appends the events in `json_lines` to `rows`, each with `note` before its other notes.
+    pub fn add_json_rows(&self, json_lines: &[u8], note: Option<&str>, rows: &mut Rows) -> anyhow::Result<()> {
+        for event in serde_json::Deserializer::from_str(str::from_utf8(json_lines)?).into_iter() {
+            let event: EventRow = event?;
+            let payload = event.payload_base64.and_then(|text| STANDARD.decode_to_vec(text).ok());
+            let citations = event.citations.iter().map(|citation| TableCitation {
+                robot: citation.robot.as_deref(),
+                sequence: citation.sequence,
+                status: &citation.status,
+                delay: citation.delay_min_ns.map(|min_ns| Delay { min_ns, max_ns: citation.delay_max_ns }),
+            });
+            let event = TableEvent {
+                bounds: event.earliest.parse().ok().zip(event.latest.parse().ok()).map(Into::into),
+                robot: &event.robot,
+                sequence: event.sequence,
+                event_type: &event.event_type,
+                zone: event.zone.as_deref(),
+                note,
+                flags: [
+                    event.context,
+                    !event.saved,
+                    event.forked,
+                    event.unsealed,
+                    event.after_revocation,
+                    event.observed,
+                ],
+                citations,
+                payload: payload.as_deref(),
+            };
+            self.push_row(event, rows);
+        }
+        Ok(())
+    }
+
+    /// Returns the rows that the JSON of the events of `answer` at `positions` would give.
+    pub fn build_rows(&self, answer: &Answer, positions: Range<usize>) -> anyhow::Result<Rows> {
+        let (mut rows, mut payloads) = (Rows::default(), answer.payload_reader());
+        rows.cells.reserve(positions.len() * HEADINGS.len());
+        for event in positions.map(|position| answer.get_event(position)) {
+            let Interval { earliest, latest } = event.interval();
+            let citations = event.citations().map(|citation| TableCitation {
+                robot: citation.robot,
+                sequence: citation.token.sequence,
+                status: citation.status.as_str(),
+                delay: None,
+            });
+            let event = TableEvent {
+                bounds: Some([
+                    Timestamp::from_nanosecond(earliest.into())?,
+                    Timestamp::from_nanosecond(latest.into())?,
+                ]),
+                robot: event.robot(),
+                sequence: event.sequence(),
+                event_type: event.event_type(),
+                zone: event.zone(),
+                note: None,
+                flags: [
+                    event.is_context(),
+                    !event.is_saved(),
+                    event.is_forked(),
+                    event.is_unsealed(),
+                    event.is_after_revocation(),
+                    event.header().flags.observed,
+                ],
+                citations,
+                payload: payloads.read(&event)?,
+            };
+            self.push_row(event, &mut rows);
+        }
+        Ok(rows)
     }
 
     /// Returns one line per row, after the headings if these are the first rows.
-    pub fn format_rows(&mut self, mut rows: Vec<Row>) -> String {
-        if !rows.is_empty() && !std::mem::replace(&mut self.has_headings, true) {
-            rows.insert(0, HEADINGS.map(str::to_owned));
+    pub fn format_rows(&mut self, rows: &Rows) -> String {
+        let mut text = String::with_capacity(2 * rows.text.len());
+        if !rows.cells.is_empty() && !std::mem::replace(&mut self.has_headings, true) {
+            rows.cells.chunks(HEADINGS.len()).take(ALIGNED_ROW_COUNT).for_each(|cells| self.widen_columns(cells));
+            let mut headings = Rows::default();
+            HEADINGS.iter().for_each(|heading| headings.push_cell(|text| text.write_str(heading)));
+            text.push_str(&self.format_rows(&headings));
         }
-        for (column, cell) in rows.iter().flat_map(|row| row.iter().enumerate()) {
-            if cell.len().min(MAX_COLUMN_WIDTH) > self.widths[column] {
-                self.widths[column] = self.widths[column].max(cell.chars().count().min(MAX_COLUMN_WIDTH));
+        let spaces = " ".repeat(MAX_COLUMN_WIDTH + 2);
+        for cells in rows.cells.chunks(HEADINGS.len()) {
+            self.widen_columns(cells);
+            for ((range, character_count), width) in cells.iter().zip(self.widths) {
+                text.push_str(&rows.text[range.clone()]);
+                text.push_str(&spaces[..width.saturating_sub(*character_count) + 2]);
             }
-        }
-        let (mut text, spaces) = (String::new(), " ".repeat(MAX_COLUMN_WIDTH + 2));
-        for [cells @ .., last_cell] in rows {
-            for (cell, width) in cells.iter().zip(self.widths) {
-                text.extend([cell, &spaces[..width.saturating_sub(cell.chars().count()) + 2]]);
-            }
-            text.push_str(&last_cell);
             text.truncate(text.trim_end_matches(' ').len());
             text.push('\n');
         }
         text
+    }
+
+    /// The last column is not padded.
+    fn widen_columns(&mut self, cells: &[(Range<usize>, usize)]) {
+        for (width, (_, character_count)) in self.widths[..HEADINGS.len() - 1].iter_mut().zip(cells) {
+            *width = (*width).max(*character_count).min(MAX_COLUMN_WIDTH);
+        }
     }
 
     /// Returns the covered count, each missing span, and each finding.
@@ -96,95 +221,74 @@ impl EventTable {
         lines.iter().map(|line| format!("{}\n", escape_control_characters(line))).collect()
     }
 
-    fn format_time(&self, time: Timestamp) -> String {
-        format!("{:.3}", time.display_with_offset(self.time_zone.to_offset(time)))
+    fn write_time(&self, time: Timestamp, text: &mut String) -> std::fmt::Result {
+        let offset = self.time_zone.to_offset(time);
+        TIME_PRINTER.print_timestamp_with_offset(&time, offset, text).map_err(|_| std::fmt::Error)
     }
 
     /// Returns an RFC 3339 time in the table's time zone.
     pub fn format_time_text(&self, text: &str) -> String {
-        text.parse().map_or_else(|_| text.to_owned(), |time| self.format_time(time))
+        let mut local_text = String::new();
+        let is_written = text.parse().is_ok_and(|time| self.write_time(time, &mut local_text).is_ok());
+        if is_written { local_text } else { text.to_owned() }
     }
 
-    fn build_cells(&self, event: &EventRow) -> Row {
-        let (time, error) = match (event.earliest.parse::<Timestamp>(), event.latest.parse()) {
-            (Ok(earliest), Ok(latest)) => {
-                let radius = earliest.duration_until(latest) / 2;
-                (self.format_time(earliest + radius), format_radius(radius.as_secs_f64()))
-            }
-            _ => ("unknown".into(), String::new()),
-        };
-        let cells = [
-            time,
-            error,
-            format!("{}:{}", event.robot, event.sequence),
-            event.event_type.clone(),
-            event.zone.clone().unwrap_or_default(),
-            list_notes(event).join(", "),
-            preview_payload(event.payload_base64.as_deref()),
-        ];
-        cells.map(|cell| match escape_control_characters(&cell) {
-            Cow::Owned(escaped) => escaped,
-            Cow::Borrowed(_) => cell,
-        })
+    fn push_row<'a>(&self, event: TableEvent<'a, impl ExactSizeIterator<Item = TableCitation<'a>>>, rows: &mut Rows) {
+        let center = event.bounds.map(|[earliest, latest]| (earliest, earliest.duration_until(latest) / 2));
+        rows.push_cell(|text| match center {
+            Some((earliest, radius)) => self.write_time(earliest + radius, text),
+            None => text.write_str("unknown"),
+        });
+        rows.push_cell(|text| match center.map(|(_, radius)| radius.as_secs_f64()) {
+            Some(seconds) if seconds < 1.0 => write!(text, "±{}ms", (seconds * 1e3).ceil() as i64),
+            Some(seconds) => write!(text, "±{:.1}s", (seconds * 10.0).ceil() / 10.0),
+            None => Ok(()),
+        });
+        rows.push_cell(|text| write!(text, "{}:{}", event.robot, event.sequence));
+        rows.push_cell(|text| text.write_str(event.event_type));
+        rows.push_cell(|text| text.write_str(event.zone.unwrap_or_default()));
+        rows.push_cell(|text| write_notes(event.note, event.flags, event.citations, text));
+        rows.push_cell(|text| write_payload_preview(event.payload, text));
     }
 }
 
-/// Puts `note` before the other notes of `row`.
-pub fn add_note([.., notes, _]: &mut Row, note: &str) {
-    let separator = if notes.is_empty() { "" } else { ", " };
-    *notes = format!("{}{separator}{notes}", escape_control_characters(note));
+fn write_notes<'a>(
+    note: Option<&str>,
+    flags @ [.., is_observed]: [bool; FLAG_NOTES.len()],
+    citations: impl ExactSizeIterator<Item = TableCitation<'a>>,
+    text: &mut String,
+) -> std::fmt::Result {
+    let (start, unlisted_count) = (text.len(), citations.len().saturating_sub(MAX_LISTED_CITATIONS));
+    for note in note.into_iter().chain(FLAG_NOTES.into_iter().zip(flags).filter(|flag| flag.1).map(|flag| flag.0)) {
+        write!(text, "{note}, ")?;
+    }
+    for TableCitation { robot, sequence, status, delay } in citations.take(MAX_LISTED_CITATIONS) {
+        let verb = if is_observed { "matched with" } else { "cites" };
+        write!(text, "{verb} {}:{sequence}", robot.unwrap_or("unknown chain"))?;
+        // The bounds are rounded outward.
+        match delay.map(|it| ((it.min_ns as f64 / 1e6).floor(), it.max_ns.map(|ns| (ns as f64 / 1e6).ceil()))) {
+            _ if status != "resolved" => write!(text, " ({status}), ")?,
+            Some((min_ms, Some(max_ms))) => write!(text, " after {min_ms} to {max_ms} ms, ")?,
+            Some((min_ms, None)) => write!(text, " after at least {min_ms} ms, ")?,
+            None => text.push_str(", "),
+        }
+    }
+    if unlisted_count > 0 {
+        return write!(text, "and {unlisted_count} more");
+    }
+    text.truncate(text.len().saturating_sub(", ".len()).max(start));
+    Ok(())
 }
 
-/// Returns the bounds of a citation's delay, rounded outward to milliseconds.
-fn format_delay(citation: &CitationRow) -> String {
-    let [min_ms, max_ms] = [citation.delay_min_ns, citation.delay_max_ns].map(|bound| bound.map(|ns| ns as f64 / 1e6));
-    match (min_ms.map(f64::floor), max_ms.map(f64::ceil)) {
-        (Some(min_ms), Some(max_ms)) => format!(" after {min_ms} to {max_ms} ms"),
-        (Some(min_ms), None) => format!(" after at least {min_ms} ms"),
-        (None, _) => String::new(),
-    }
-}
-
-fn format_radius(seconds: f64) -> String {
-    if seconds < 1.0 {
-        format!("±{}ms", (seconds * 1e3).ceil() as i64)
-    } else {
-        format!("±{:.1}s", (seconds * 10.0).ceil() / 10.0)
-    }
-}
-
-fn list_notes(event: &EventRow) -> Vec<String> {
-    let flags = [
-        (event.context, "context"),
-        (!event.saved, "not saved"),
-        (event.forked, "forked"),
-        (event.unsealed, "unsealed"),
-        (event.after_revocation, "after revocation"),
-        (event.observed, "observed"),
-    ];
-    let mut notes: Vec<String> = flags.into_iter().filter(|flag| flag.0).map(|flag| flag.1.into()).collect();
-    for citation in event.citations.iter().take(MAX_LISTED_CITATIONS) {
-        let robot = citation.robot.as_deref().unwrap_or("unknown chain");
-        let status =
-            if citation.status == "resolved" { format_delay(citation) } else { format!(" ({})", citation.status) };
-        let verb = if event.observed { "matched with" } else { "cites" };
-        notes.push(format!("{verb} {robot}:{}{status}", citation.sequence));
-    }
-    if event.citations.len() > MAX_LISTED_CITATIONS {
-        notes.push(format!("and {} more", event.citations.len() - MAX_LISTED_CITATIONS));
-    }
-    notes
-}
-
-fn preview_payload(payload_base64: Option<&str>) -> String {
-    let Some(Ok(payload)) = payload_base64.map(|text| STANDARD.decode_to_vec(text)) else {
-        return "(redacted)".into();
+fn write_payload_preview(payload: Option<&[u8]>, text: &mut String) -> std::fmt::Result {
+    let Some(payload) = payload else {
+        return text.write_str("(redacted)");
     };
-    match str::from_utf8(&payload) {
-        Ok(text) if !text.contains('\0') => match text.char_indices().nth(PAYLOAD_PREVIEW_CHARACTERS) {
-            Some((end, _)) => format!("{}…", &text[..end]),
-            None => text.into(),
+    match str::from_utf8(payload) {
+        Ok(preview) if !preview.contains('\0') => match preview.char_indices().nth(PAYLOAD_PREVIEW_CHARACTERS) {
+            Some((end, _)) => write!(text, "{}…", &preview[..end]),
+            None => text.write_str(preview),
         },
-        _ => format!("({} bytes)", payload.len()),
+        _ => write!(text, "({} bytes)", payload.len()),
     }
 }

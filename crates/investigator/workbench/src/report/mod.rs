@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::io::{Cursor, Write};
 
 use cbb_evidence::{Event, EventId, EvidenceError, VerifiedBundle};
+use cbb_spill::SpillVec;
 use maud::{DOCTYPE, PreEscaped, html};
 use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
@@ -107,13 +108,17 @@ impl IncidentReport<'_> {
     }
 
     /// Returns a ZIP archive of `report.html` and the bundle whose hash it states.
-    pub fn build_archive(&self) -> std::io::Result<Vec<u8>> {
+    pub fn build_archive(&self) -> std::io::Result<bytes::Bytes> {
         let html = self.render_html().map_err(std::io::Error::other)?;
-        let mut archive = ZipWriter::new(Cursor::new(Vec::new()));
+        // The files are stored uncompressed, and their records take less than this.
+        let capacity = html.len() + self.bundle_bytes.len() + 2 * self.bundle_name.len() + 1024;
+        let mut output = SpillVec::from_iter(std::iter::repeat_n(0, capacity));
+        let mut archive = ZipWriter::new(Cursor::new(&mut output[..]));
         for (name, bytes) in [("report.html", html.as_bytes()), (self.bundle_name, self.bundle_bytes)] {
             archive.start_file(name, SimpleFileOptions::default().large_file(bytes.len() >= u32::MAX as usize))?;
             archive.write_all(bytes)?;
         }
-        Ok(archive.finish()?.into_inner())
+        let length = archive.finish()?.position() as usize;
+        Ok(bytes::Bytes::from(output).slice(..length))
     }
 }
