@@ -11,6 +11,8 @@ use cbb_spill::SpillVec;
 use crate::tournament::Tournament;
 use crate::{DependencySource, EntryTime, Interval, NodeId, Track};
 
+const PREFETCH_DISTANCE: usize = 4;
+
 /// The result of [`sort_causally`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CausalOrder {
@@ -47,6 +49,17 @@ pub fn sort_causally(tracks: &[Track<'_>]) -> CausalOrder {
     sorter.order.conflicts.sort_unstable();
     sorter.order.conflicts.dedup();
     sorter.order
+}
+
+/// Starts loading `elements[index]` into the cache, if it exists. A merge reads more tracks than hardware follows.
+#[inline]
+fn prefetch_element<T>(elements: &[T], index: usize) {
+    let _address = elements.as_ptr().wrapping_add(index).cast::<i8>();
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch accepts any address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address);
+    }
 }
 
 /// The progress of one track.
@@ -86,6 +99,8 @@ impl Sorter<'_> {
         self.cursors[track].head += 1;
         let next = self.tracks[track].entries.get(self.cursors[track].head);
         self.head_hlcs[track] = next.map_or(u64::MAX, |entry| entry.hlc);
+        prefetch_element(self.tracks[track].entries, node.index as usize + PREFETCH_DISTANCE);
+        prefetch_element(self.tracks[track].times, node.index as usize + PREFETCH_DISTANCE);
         self.unscheduled.push(track);
         while let Some(&Reverse((index, waiter))) = self.cursors[track].waiters.peek() {
             if index > node.index {
@@ -153,8 +168,9 @@ impl Sorter<'_> {
             if trusts_wall_clock { time.interval } else { time.without_wall_clock() }
         };
         let latest = get_bounds(time).latest;
-        let other = (self.cursors[track].scanned_track..self.tracks.len()).find(|&other| {
-            self.head_hlcs[other] <= hlc
+        let mut heads = self.head_hlcs.iter().enumerate().skip(self.cursors[track].scanned_track);
+        let (other, _) = heads.find(|&(other, &head_hlc)| {
+            head_hlc <= hlc
                 && other != track
                 && self.tracks[other]
                     .times

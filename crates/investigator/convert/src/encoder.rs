@@ -53,16 +53,7 @@ pub trait FileEncoder: Send + Sync + Sized + 'static {
 
 /// Splits the listed events into ranges of about `part_bytes`. An empty answer has one empty range.
 pub fn split_into_parts(answer: &Answer, part_bytes: usize) -> Vec<Range<usize>> {
-    let (mut parts, mut start, mut byte_count) = (Vec::new(), 0, 0);
-    for (position, event) in answer.events().enumerate() {
-        if byte_count >= part_bytes {
-            parts.push(start..position);
-            (start, byte_count) = (position, 0);
-        }
-        byte_count += EVENT_OVERHEAD_BYTES + event.estimate_length();
-    }
-    parts.push(start..answer.len());
-    parts
+    answer.split_events(answer.get_event_ids(), EVENT_OVERHEAD_BYTES, part_bytes)
 }
 
 /// Returns the coverage, the findings and the counts of `answer` as JSON.

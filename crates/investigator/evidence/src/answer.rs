@@ -1,5 +1,6 @@
 //! The result of evaluating a selection: ordered events and coverage.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use cbb_causality::{Dependency, DependencySource, Track, sort_causally};
@@ -174,6 +175,23 @@ impl Answer {
     /// Returns the ids of [`Answer::events`].
     pub fn get_event_ids(&self) -> &[EventId] {
         &self.listed
+    }
+
+    /// Divides `ids` into ranges of about `part_bytes`, where each event takes `event_bytes` and its own length.
+    /// An empty list has one empty range.
+    pub fn split_events(&self, ids: &[EventId], event_bytes: usize, part_bytes: usize) -> Vec<Range<usize>> {
+        let indexes = self.robots.iter().flat_map(|robot| &robot.indexes);
+        let lengths = Vec::from_iter(indexes.map(|index| &index.lengths[..]));
+        let (mut parts, mut start, mut byte_count) = (Vec::new(), 0, 0);
+        for (position, id) in ids.iter().enumerate() {
+            if byte_count >= part_bytes {
+                parts.push(start..position);
+                (start, byte_count) = (position, 0);
+            }
+            byte_count += event_bytes + lengths[id.track as usize][id.index as usize] as usize;
+        }
+        parts.push(start..ids.len());
+        parts
     }
 
     /// Returns every loaded entry in causal order, also system entries and filtered ones.

@@ -55,19 +55,18 @@ pub struct EventWriter<'a> {
     pub marks_context: bool,
     payloads: PayloadReader<'a>,
     interval_writer: TimeWriter,
-    /// One element per track, because each robot's wall clock can be in another minute.
-    wall_time_writers: Vec<TimeWriter>,
+    /// Chosen by minute, because each robot's wall clock can be in another one.
+    wall_time_writers: [TimeWriter; 16],
 }
 
 impl<'a> EventWriter<'a> {
     /// Creates a writer for the events of `answer`.
     pub fn new(answer: &'a Answer) -> Self {
-        let wall_time_writers = (0..answer.table.get_track_count()).map(|_| TimeWriter::default()).collect();
         Self {
             marks_context: true,
             payloads: answer.payload_reader(),
             interval_writer: TimeWriter::default(),
-            wall_time_writers,
+            wall_time_writers: Default::default(),
         }
     }
 
@@ -93,7 +92,8 @@ impl<'a> EventWriter<'a> {
         self.interval_writer.write(event.interval().latest, output);
         write_string(b",\"time_basis\":", Some(event.time_basis().as_str()), output);
         output.extend_from_slice(b",\"wall_time\":");
-        self.wall_time_writers[event.id().track as usize].write(header.wall_time, output);
+        let minute = header.wall_time.div_euclid(TimeWriter::NANOSECONDS_PER_MINUTE);
+        self.wall_time_writers[minute as usize % self.wall_time_writers.len()].write(header.wall_time, output);
 
         let flags: [(bool, &[u8]); 7] = [
             (event.is_forked(), b",\"forked\":true"),

@@ -45,6 +45,8 @@ pub struct DecodedRobot {
 pub(crate) struct BranchIndex {
     /// For each entry: whether it is in the window and of a selected type.
     pub is_matching: SpillVec<bool>,
+    /// For each entry: about how many bytes it has uncompressed.
+    pub lengths: SpillVec<u32>,
     /// All citations, in the order of their entries.
     pub citations: SpillVec<IndexedCitation>,
     /// Matching entries that have subjects.
@@ -317,11 +319,13 @@ impl DecodedRobot {
     fn index_branch(&self, branch: &Branch, header: &EvidenceHeader, windows: &[Window]) -> BranchIndex {
         let mut index =
             BranchIndex { is_matching: SpillVec::with_capacity(branch.entries.len()), ..BranchIndex::default() };
+        index.lengths.reserve_exact(branch.entries.len());
         for (entry_index, (location, time)) in (0..).zip(branch.locations.iter().zip(&branch.timeline.times)) {
             let entry = self.get_entry(*location);
             let is_matching = windows.iter().any(|&window| time.interval.overlaps(window))
                 && header.selection.accepts_type(entry.event_type());
             index.is_matching.push(is_matching);
+            index.lengths.push(entry.estimate_length() as u32);
             index.citations.extend(entry.citations().iter().map(|&token| IndexedCitation {
                 token,
                 index: entry_index,

@@ -1,6 +1,7 @@
 //! Holds an answer until its response ends, and encodes it as JSON in parallel.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,11 +16,11 @@ use crate::response::{Body, start_body};
 use crate::session::Session;
 
 /// The most encoding jobs of one response that run or wait to be sent.
-const MAX_CONCURRENT_JOBS: usize = 8;
-/// About how much JSON one job produces.
-const JOB_BYTES: usize = 2 << 20;
-/// About how much JSON an event has beside its payload.
-const EVENT_JSON_BYTES: usize = 512;
+const MAX_CONCURRENT_JOBS: usize = 16;
+/// One job encodes events of about this many bytes before Base64. Its output then stays in the cache until it is sent.
+const JOB_BYTES: usize = 512 << 10;
+/// About how many of those bytes an event has beside its payload.
+const EVENT_BYTES: usize = 400;
 
 /// The layout of a JSON result. Both put each event on a line of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,29 +139,30 @@ fn encode_events<A>(platform: Platform, answer: Arc<A>, chosen_ids: Option<Vec<E
 where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
-    let (splitter, marks_context, mut start) = (answer.clone(), chosen_ids.is_none(), 0);
-    let jobs = std::iter::from_fn(move || {
+    let chosen_ids = Arc::new(chosen_ids);
+    let (splitter, split_ids) = (answer.clone(), chosen_ids.clone());
+    let jobs = platform.run_blocking(WorkClass::Query, move || {
         let answer = (*splitter).as_ref();
-        let (ids, mut end, mut byte_count) = (chosen_ids.as_deref().unwrap_or(answer.get_event_ids()), start, 0);
-        while end < ids.len() && byte_count < JOB_BYTES {
-            byte_count += EVENT_JSON_BYTES + answer.get_event_by_id(ids[end]).estimate_length() * 4 / 3;
-            end += 1;
-        }
-        let first = std::mem::replace(&mut start, end);
-        (first < end).then(|| (first, ids[first..end].to_vec(), byte_count))
+        stream::iter(answer.split_events(
+            split_ids.as_deref().unwrap_or(answer.get_event_ids()),
+            EVENT_BYTES,
+            JOB_BYTES,
+        ))
     });
-    let encode = move |(first, ids, byte_count): (usize, Vec<EventId>, usize)| {
-        let answer = answer.clone();
+    let encode = move |positions: Range<usize>| {
+        let (answer, chosen_ids) = (answer.clone(), chosen_ids.clone());
         platform.run_blocking(WorkClass::Query, move || {
             let answer = (*answer).as_ref();
-            let (mut writer, mut output) = (EventWriter::new(answer), Vec::with_capacity(byte_count + byte_count / 4));
-            writer.marks_context = marks_context;
-            for (position, id) in (first..).zip(ids) {
+            let ids = chosen_ids.as_deref().unwrap_or(answer.get_event_ids());
+            let capacity = (positions.len() * 8 * EVENT_BYTES).min(JOB_BYTES / 2 * 3);
+            let (mut writer, mut output) = (EventWriter::new(answer), Vec::with_capacity(capacity));
+            writer.marks_context = chosen_ids.is_none();
+            for position in positions {
                 output.extend_from_slice(if position == 0 { b"\n" } else { layout.get_separator() });
-                writer.write(&answer.get_event_by_id(id), &mut output).map_err(io::Error::other)?;
+                writer.write(&answer.get_event_by_id(ids[position]), &mut output).map_err(io::Error::other)?;
             }
             Ok(cbb_spill::retain_bytes(output.into()))
         })
     };
-    stream::iter(jobs).map(encode).buffered(MAX_CONCURRENT_JOBS).boxed()
+    stream::once(jobs).flatten().map(encode).buffered(MAX_CONCURRENT_JOBS).boxed()
 }
