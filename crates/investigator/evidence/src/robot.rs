@@ -204,6 +204,12 @@ impl DecodedRobot {
         self.coverage.as_ref().is_some_and(|coverage| coverage.location.is_selected)
     }
 
+    /// Returns whether presence seals stand for the robot's entries, although a fork has made them void.
+    pub fn has_void_presence(&self) -> bool {
+        let mut spans = self.coverage.iter().flat_map(|coverage| &coverage.missing);
+        self.list_standalone_seals().next().is_some() && spans.any(|span| span.reason == crate::Reason::Fork)
+    }
+
     /// Returns whether the selection must account for the robot, and nothing of it is missing.
     pub fn is_covered(&self) -> bool {
         self.coverage.as_ref().is_some_and(|coverage| coverage.missing.is_empty())

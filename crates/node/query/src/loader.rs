@@ -171,9 +171,23 @@ impl<'a> Loader<'a> {
             let jobs = self.create_jobs(plans);
             let robots = self.run_jobs(jobs, std::mem::replace(&mut citations, unbounded().0)).await?;
             self.add_robots(robots);
-            plans = self.confirm_streams().await?;
+            plans = self.replace_void_presence().await?;
+            plans.extend(self.confirm_streams().await?);
         }
         Ok(())
+    }
+
+    /// Returns plans for the window of each robot whose fork appeared after the index lookup. Such a robot
+    /// is selected, so its saved events must be listed.
+    async fn replace_void_presence(&mut self) -> Result<Vec<RobotPlan>, QueryError> {
+        let mut needs = Vec::new();
+        for (&id, robot) in self.robots.iter_mut().filter(|(_, robot)| robot.has_void_presence()) {
+            robot.discard_presence_seals(&self.header)?;
+            needs.extend(
+                self.session.state.robots.get(id).map(|it| (it.clone(), Need::Window { accepts_seals: false })),
+            );
+        }
+        self.session.plan_reads(&self.scope, needs).await
     }
 
     fn add_robots(&mut self, robots: Vec<LoadedRobot>) {
