@@ -8,8 +8,7 @@ above 1 GiB.
 
 ## Decision
 
-One setting, `memory_mib`, scales them. The factor is between 1/8 and 8. These bounds are a judgement; no other size than
-the reference has been measured under load.
+One setting, `memory_mib`, scales them. The factor is between 1/8 and 8. These bounds are a judgement.
 
 | Option | Result |
 |---|---|
@@ -18,3 +17,10 @@ the reference has been measured under load.
 | Let the memtable grow too | Rejected: a restart replays it |
 | Let the nodes of a local cluster use the machine's size | Rejected: each would assume all of it, and measurements would depend on the machine's memory. They get at most the reference |
 | Derive the disk threads from the cores | Rejected: they wait for the device, and start on demand. The CPU pools already follow the cores and the cgroup's quota |
+
+## Under a real limit
+
+In a version 1 memory cgroup of 1 GiB, `cbb cluster start` wrote `memory_mib = 1024` on a machine of 32 GiB. Three nodes without
+that setting, each in such a cgroup, then took `peak-one-site.toml` at scale 0.02: 7.8 million events and 10 exports, with
+a clean audit, no refusal and no kill. The largest resident size was 231 MB, so this run did not approach the limit.
+Version 2 of cgroups was not tried.
