@@ -782,13 +782,21 @@ class RobotRecord(JsonObject):
     fixed_locations: list[FixedLocation] = []
 
 
+class PresenceRecord(JsonObject):
+    seals: list[str] = Field(min_length=1)
+    references: list[str] = []
+    holes: list[Hole] = []
+
+
 class RobotState(JsonObject):
     record: RobotRecord
     is_available: bool
-    is_continuous: bool
-    presence_seals: list[str]
-    reference_seal: str | None
     findings: list[dict[str, Any]]
+    presence: PresenceRecord | None = None
+    # Version 1 has these in place of `presence`.
+    is_continuous: bool = False
+    presence_seals: list[str] = []
+    reference_seal: str | None = None
 
 
 class Registry(JsonObject):
@@ -823,7 +831,8 @@ class Robot:
     state: RobotState
     record: RobotRecord
     presence_seals: list[Seal]
-    reference_seal: Seal | None
+    reference_seals: list[Seal]
+    holes: list[Hole]
     segments: list[Segment] = field(default_factory=list)
     excerpts: list[Entry] = field(default_factory=list)
     # The remaining fields are conclusions.
@@ -836,7 +845,7 @@ class Robot:
     missing_spans: list[MissingSpan] = field(default_factory=list)
 
     def get_standalone_seals(self) -> list[Seal]:
-        return self.presence_seals + ([self.reference_seal] if self.reference_seal else [])
+        return self.presence_seals + self.reference_seals
 
 
 def decompress_block(block: bytes) -> bytes:
@@ -880,7 +889,21 @@ def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, lis
     return manifest, sections
 
 
-def load_robot(state: RobotState) -> Robot:
+def load_robot(state: RobotState, header: Header) -> Robot:
+    fields = state.model_fields_set - {"record", "is_available", "findings"}
+    if header.version == 1:
+        is_valid = fields == {"is_continuous", "presence_seals", "reference_seal"}
+        seals, reference = state.presence_seals, state.reference_seal
+        references = [] if reference is None else [reference]
+        holes = header.attested_holes.get(state.record.name, [])
+        is_valid = is_valid and bool(seals or not references)
+    else:
+        is_valid = fields == ({"presence"} if state.presence else set())
+        is_valid = is_valid and not header.attested_holes
+        record = state.presence or PresenceRecord.model_construct(seals=[])
+        seals, references, holes = record.seals, record.references, record.holes
+    require(is_valid, f"robot {state.record.name!r} has the fields of another version")
+
     def verify_standalone_seal(text: str) -> Seal:
         require(state.record.chains, f"robot {state.record.name!r} has a seal but no chain")
         reader = Reader(decode_base64(text))
@@ -889,10 +912,9 @@ def load_robot(state: RobotState) -> Robot:
         check_seal_signature(seal, state.record.keys)
         return seal
 
-    presence_seals = [verify_standalone_seal(text) for text in state.presence_seals]
-    text = state.reference_seal
-    reference_seal = None if text is None else verify_standalone_seal(text)
-    return Robot(state, state.record, presence_seals, reference_seal)
+    presence_seals = list(map(verify_standalone_seal, seals))
+    reference_seals = list(map(verify_standalone_seal, references))
+    return Robot(state, state.record, presence_seals, reference_seals, holes)
 
 
 def read_robot_segment(reader: Reader, record: RobotRecord, fleet: bytes) -> Segment:
@@ -969,7 +991,7 @@ def load_parts(registry: Registry, robots: list[Robot], bodies: list[bytes]) -> 
 
 
 def load_robots(registry: Registry, sections: list[Section]) -> list[Robot]:
-    robots = [load_robot(state) for state in registry.robots]
+    robots = [load_robot(state, registry.header) for state in registry.robots]
     chain_ids = [chain.id for robot in robots for chain in robot.record.chains]
     require(len({robot.record.name for robot in robots}) == len(robots), "a robot is listed twice")
     require(len(set(chain_ids)) == len(chain_ids), "a chain is listed twice")
@@ -1806,14 +1828,14 @@ def assess_entries(robot: Robot, header: Header) -> tuple[list[MissingSpan], int
 def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpan], int]:
     """Return the missing spans of a candidate with presence seals, and its presence."""
     selection = header.selection
-    seals, reference, window = robot.presence_seals, robot.reference_seal, selection.window
+    seals, window = robot.presence_seals, selection.window
     first, last, chain = seals[0], seals[-1], seals[0].chain
     subject = f"the presence seals of robot {robot.record.name!r}"
     require(len(robot.record.chains) == 1, f"{subject} cover only one of its chains")
 
     def get_time(seal: Seal, monotonic_time: int) -> Interval:
-        if seal.time_estimate is None and reference and reference.boot == seal.boot:
-            seal = reference
+        sources = (other for other in [seal, *robot.reference_seals] if other.boot == seal.boot)
+        seal = next((other for other in sources if other.time_estimate), seal)
         anchor = Anchor(seal.monotonic_time, seal.time_estimate or Interval())
         return anchor.carry_to(monotonic_time)
 
@@ -1830,7 +1852,11 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
     if find_fork_sequence(robot, chain) is not None:
         return [MissingSpan(window, "fork")], locate([])
 
-    if robot.state.is_continuous:
+    if header.version > 1 and robot.holes:
+        require(locate(seals) == OUTSIDE, f"{subject} are not outside the selected area")
+        return [MissingSpan(window, find_hole_cause(robot, robot.holes[0]))], OUTSIDE
+
+    if header.version > 1 or robot.state.is_continuous:
         for a, b in pairwise(seals):
             is_clean_restart = b.boot == a.boot + 1 and any(
                 (entry.chain, entry.sequence, entry.hash, entry.type)
@@ -1846,6 +1872,7 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
         require(locate(seals) == OUTSIDE, f"{subject} are not outside the selected area")
         return [], OUTSIDE
 
+    # The silence of a version 1 bundle.
     is_before = first.boot == 0 or get_time(first, first.monotonic_time).is_before(window)
     before = first if is_before else None
     after = last if window.is_before(get_time(last, last.monotonic_time)) else None
@@ -1861,10 +1888,7 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
         last=after.sequence - 1 if after else MAX_U64,
         default="backlog_pending" if after else "not_sealed",
     )
-    zone_seals = [before] if before and (before.boot > 0 or header.version == 1) else []
-    if not zone_seals and robot.record.name in header.attested_holes:
-        return [MissingSpan(window, cause)], locate_in_area(header, lambda _: OUTSIDE)
-    return [MissingSpan(window, cause)], locate(zone_seals)
+    return [MissingSpan(window, cause)], locate([before] if before else [])
 
 
 def find_hole_cause(robot: Robot, hole: Hole) -> str:
@@ -1893,7 +1917,7 @@ def assess_robot(robot: Robot, header: Header) -> None:
         silences = [span for span in spans if robot.presence_seals and span.reason != "fork"]
         holes = [
             MissingSpan(Interval(hole.start, hole.end), find_hole_cause(robot, hole))
-            for hole in header.attested_holes.get(robot.record.name, [])
+            for hole in robot.holes
             if silences
         ]
         robot.missing_spans = clip_spans(holes, site_windows) or clip_spans(spans, site_windows)
@@ -2597,7 +2621,10 @@ def describe_events(report: Report) -> Iterator[Statement]:
     yield from state_count("attested", "omitted_targets", citations["omitted"], text)
     text = "Incomplete robots whose stored entries are not in the bundle, because the recorder "
     text += "states that those are elsewhere"
-    yield from state_count("attested", "holes", len(report.header.attested_holes), text)
+    holes_count = len(report.header.attested_holes)
+    if report.header.version > 1:
+        holes_count = sum(bool(robot.holes) for robot in report.robots)
+    yield from state_count("attested", "holes", holes_count, text)
     text = "Events that were salvaged without the robot's signature"
     yield from state_count("attested", "unsealed", classes[UNSEALED], text)
     text = "Events that were signed with a revoked key"

@@ -30,6 +30,6 @@ pub use narrowing::{
     Narrowed, estimate_end_times, estimate_summary_times, find_clock_anomalies, list_undated_entries, narrow_window,
 };
 pub use order::{CausalOrder, sort_causally};
-pub use presence::{SealClock, find_presence_range, list_boot_ends};
-pub use presence_plan::{Hole, PoseNeighbours, PresencePlan, PresencePlanner};
+pub use presence::{Hole, PresenceRecord, find_presence_range};
+pub use presence_plan::{PoseNeighbours, PresencePlanner};
 pub use relation::{EdgeKind, PathStep, Relation, RelationKind, relate, visit_ancestors};

@@ -52,49 +52,29 @@ impl Area<'_> {
         let regions = self.list_regions();
         regions.iter().enumerate().map(|(index, region)| locate(index, region)).min().unwrap_or(Presence::Inside)
     }
-
-    /// Locates a robot by the `seals` of consecutive zone intervals.
-    ///
-    /// A seal's box has all poses since its zone interval began, but not their times. So it cannot replace a
-    /// zone, except with an `indexed_absence`.
-    pub fn locate_zone_intervals(&self, seals: &[Seal], indexed_absence: Option<IndexedAbsence>) -> Presence {
-        self.locate(|index, region| {
-            let indexed_absence = indexed_absence.filter(|absence| absence.region_index == index);
-            let (is_indexed, is_conclusive) =
-                (indexed_absence.is_some(), indexed_absence.is_some_and(|it| it.is_conclusive));
-            if !is_indexed && region.meets_path(seals.iter().filter_map(|seal| seal.body.bounds)) {
-                return Presence::Inside;
-            }
-            let locate_zone_interval = |Seal { body, .. }: &Seal| match region.measure_zone(&body.zone) {
-                Overlap::Unknown | Overlap::Partial
-                    if is_indexed
-                        && (is_conclusive || body.bounds.is_some())
-                        && region.can_poses_exclude(&body.zone) =>
-                {
-                    OUTSIDE
-                }
-                overlap => overlap.into(),
-            };
-            seals.iter().map(locate_zone_interval).max().unwrap_or(Presence::Unknown)
-        })
-    }
-
-    /// Locates an incomplete robot by its last seal `before` the window. With `has_attested_holes`, the
-    /// recorder states that its stored entries are outside, which decides if that seal has no location.
-    pub fn locate_silence(
-        &self,
-        before: Option<&Seal>,
-        has_attested_holes: bool,
-        indexed_absence: Option<IndexedAbsence>,
-    ) -> Presence {
-        match before.filter(|seal| seal.body.boot > 0) {
-            None if has_attested_holes => self.locate(|_, _| OUTSIDE),
-            before => self.locate_zone_intervals(before.map_or(&[], std::slice::from_ref), indexed_absence),
-        }
-    }
 }
 
 impl Region<'_> {
+    /// Locates a robot by the `seals` of its zone intervals, and by any `indexed_absence` from this region.
+    ///
+    /// A seal's box has all poses since its zone interval began, but not their times. So it cannot replace a
+    /// zone, except with an `indexed_absence`.
+    pub(crate) fn locate_zone_intervals(&self, seals: &[Seal], indexed_absence: Option<IndexedAbsence>) -> Presence {
+        if indexed_absence.is_none() && self.meets_path(seals.iter().filter_map(|seal| seal.body.bounds)) {
+            return Presence::Inside;
+        }
+        let locate_zone_interval = |Seal { body, .. }: &Seal| match self.measure_zone(&body.zone) {
+            Overlap::Unknown | Overlap::Partial
+                if indexed_absence.is_some_and(|absence| absence.is_conclusive || body.bounds.is_some())
+                    && self.can_poses_exclude(&body.zone) =>
+            {
+                OUTSIDE
+            }
+            overlap => overlap.into(),
+        };
+        seals.iter().map(locate_zone_interval).max().unwrap_or(Presence::Unknown)
+    }
+
     /// Locates a machine that is registered at `point`, or else in `zone`.
     pub fn locate_fixed(&self, zone: &str, point: Option<Point>) -> Presence {
         match (self.measure_zone(zone), point) {

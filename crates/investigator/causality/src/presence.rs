@@ -1,10 +1,13 @@
-//! Decides which seals span a window, and so can stand for a robot's entries.
+//! The seals that stand for the entries of a robot which was elsewhere, and what they prove.
 
 use std::ops::Range;
 
-use cbb_format::{Seal, SealBody};
+use cbb_format::{Seal, SealBody, SequenceRange};
+use serde::{Deserialize, Serialize};
 
-use crate::{ClockPolicy, EntryTime, Interval, Window, to_signed_time};
+use crate::{
+    Area, ChainStatus, ClockPolicy, EntryTime, IndexedAbsence, Interval, Presence, Reason, Window, to_signed_time,
+};
 
 /// Returns the indexes of the entries whose zone can have been in force during `window`.
 ///
@@ -16,66 +19,102 @@ pub fn find_presence_range(times: &[EntryTime], window: Window) -> Range<usize> 
     before_count.saturating_sub(1).min(end)..end
 }
 
-/// Returns the `seals` that are followed by one of another boot. In a proof of absence, each must be on a shutdown entry.
-pub fn list_boot_ends(seals: &[Seal]) -> impl Iterator<Item = &Seal> {
-    seals.windows(2).filter(|pair| pair[0].body.boot != pair[1].body.boot).map(|pair| &pair[0])
+/// Entries that the recorder lacks. A hole without any sequence is an unclean restart.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hole {
+    /// The sequence after that of the entry before the hole.
+    pub first_sequence: u64,
+    /// The sequence before that of the entry after the hole, or `u64::MAX` after the head of the chain.
+    pub last_sequence: u64,
+    /// No missing entry is earlier.
+    pub from: i64,
+    /// No missing entry is later.
+    pub to: i64,
+    /// The zone of the entry before the hole, or the empty name.
+    pub last_zone: String,
 }
 
-/// Bounds the times that seals state, without any entry.
-#[derive(Clone, Copy, Debug)]
-pub struct SealClock<'a> {
-    /// The drift bound.
-    pub policy: ClockPolicy,
-    /// A seal with a time estimate. It dates the seals of its boot that have none, which are those
-    /// that the robot made before it first connected.
-    pub reference: Option<&'a SealBody>,
+impl Hole {
+    /// A whole chain.
+    pub const ALL: Self =
+        Self { first_sequence: 0, last_sequence: u64::MAX, from: i64::MIN, to: i64::MAX, last_zone: String::new() };
+
+    /// Returns the missing entries, unless the hole is an unclean restart.
+    pub fn get_sequences(&self) -> Option<SequenceRange> {
+        (self.first_sequence <= self.last_sequence).then(|| SequenceRange::new(self.first_sequence, self.last_sequence))
+    }
+
+    /// Returns why events are missing in this hole of a chain with `status`.
+    pub fn get_reason(&self, status: &ChainStatus) -> Reason {
+        let default = if self.last_sequence == u64::MAX { Reason::NotSealed } else { Reason::BacklogPending };
+        self.get_sequences().map_or(Reason::UncleanRestart, |it| status.explain_absence(it.first..=it.last, default))
+    }
 }
 
-impl SealClock<'_> {
-    /// Returns the bounds on the time of the sealed entry.
-    pub fn get_time(&self, seal: &SealBody) -> Interval {
-        self.get_time_at(seal, seal.monotonic_time)
+/// The evidence that all which is stored of a robot's window lies outside an area.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PresenceRecord {
+    /// A seal of each stored zone interval that can have been in force during the window, in ascending order.
+    pub seals: Vec<Seal>,
+    /// Seals that locate nothing. Each dates those `seals` of its boot which precede the robot's first connection.
+    pub references: Vec<Seal>,
+    /// What the recorder lacks of the window. With none, it attests that it holds every entry that `seals`
+    /// span, and that none is an overflow.
+    pub holes: Vec<Hole>,
+    /// What the recorder's index adds to `seals`. No bundle holds this.
+    pub indexed_absence: Option<IndexedAbsence>,
+}
+
+impl PresenceRecord {
+    /// Returns the seals and the references.
+    pub fn iter_seals(&self) -> impl Iterator<Item = &Seal> {
+        self.seals.iter().chain(&self.references)
     }
 
-    fn get_time_at(&self, seal: &SealBody, monotonic_time: u64) -> Interval {
-        let reference = self.reference.filter(|reference| (reference.chain, reference.boot) == (seal.chain, seal.boot));
-        let source = if seal.time_estimate.is_some() { seal } else { reference.unwrap_or(seal) };
-        let estimate = source.time_estimate.map_or(Interval::UNBOUNDED, Interval::from);
-        self.policy.carry(estimate, to_signed_time(source.monotonic_time), to_signed_time(monotonic_time))
+    /// Returns the seals that must be on a shutdown entry, because the record claims that the next boot continues them.
+    pub fn list_boot_ends(&self) -> impl Iterator<Item = &Seal> {
+        let pairs = self.seals.array_windows().filter(|_| self.holes.is_empty());
+        pairs.filter(|[seal, next]| seal.body.boot != next.body.boot).map(|[seal, _]| seal)
     }
 
-    /// Returns the sequence of the last entry of the preceding zone interval, if a proof of absence that has
-    /// `seal` also needs that entry's seal, because the zone interval of `seal` can have begun in `window`.
-    pub fn get_previous_zone_interval_end(&self, seal: &SealBody, window: Window) -> Option<u64> {
-        let has_begun_before = self.get_time_at(seal, seal.zone_since_monotonic_time).is_before(window);
+    /// Returns the bounds on the true time at `monotonic_time` of the boot of `seal`.
+    pub fn get_time_at(&self, seal: &SealBody, monotonic_time: u64, policy: &ClockPolicy) -> Interval {
+        let references = self.references.iter().map(|reference| &reference.body).filter(|it| it.boot == seal.boot);
+        let source =
+            std::iter::once(seal).chain(references).find_map(|it| Some((it.time_estimate?, it.monotonic_time)));
+        source.map_or(Interval::UNBOUNDED, |(estimate, source_time)| {
+            policy.carry(estimate.into(), to_signed_time(source_time), to_signed_time(monotonic_time))
+        })
+    }
+
+    /// Returns the sequence that ends the zone interval before that of `seal`, if that can have ended in `window`.
+    pub(crate) fn get_previous_end(&self, seal: &SealBody, window: Window, policy: &ClockPolicy) -> Option<u64> {
+        let has_begun_before = self.get_time_at(seal, seal.zone_since_monotonic_time, policy).is_before(window);
         seal.zone_since_sequence.checked_sub(1).filter(|_| !has_begun_before)
     }
 
-    /// Returns whether `seals`, in ascending order, state contiguous zone intervals that span all of `window`.
-    /// The caller checks their signatures, and [`list_boot_ends`].
-    pub fn spans_window(&self, seals: &[Seal], window: Window) -> bool {
-        let (Some(first), Some(last)) = (seals.first(), seals.last()) else {
-            return false;
-        };
-        let is_contiguous = seals.windows(2).all(|pair| {
-            let (previous, next) = (&pair[0].body, &pair[1].body);
-            previous.chain == next.chain
-                && matches!(next.boot.checked_sub(previous.boot), Some(0 | 1))
-                && previous.sequence.checked_add(1) == Some(next.zone_since_sequence)
+    /// Returns whether the seals state contiguous zone intervals that span all of `window`.
+    pub fn spans_window(&self, window: Window, policy: &ClockPolicy) -> bool {
+        let is_contiguous = self.seals.array_windows().all(|[previous, next]| {
+            matches!(next.body.boot.checked_sub(previous.body.boot), Some(0 | 1))
+                && previous.body.sequence.checked_add(1) == Some(next.body.zone_since_sequence)
         });
-        is_contiguous
-            && self.get_previous_zone_interval_end(&first.body, window).is_none()
-            && self.get_time(&last.body).is_after(window)
+        self.seals.first().zip(self.seals.last()).is_some_and(|(first, last)| {
+            is_contiguous
+                && self.get_previous_end(&first.body, window, policy).is_none()
+                && self.get_time_at(&last.body, last.body.monotonic_time, policy).is_after(window)
+        })
     }
 
-    /// Returns the seals before and after `window`, if `seals` are just those, or one of the two.
-    /// A seal of boot 0, which only creates the chain, counts as before any window.
-    pub fn split_silence<'s>(&self, seals: &'s [Seal], window: Window) -> Option<[Option<&'s SealBody>; 2]> {
-        let before =
-            seals.first().map(|seal| &seal.body).filter(|seal| seal.boot == 0 || self.get_time(seal).is_before(window));
-        let after = seals.last().map(|seal| &seal.body).filter(|seal| self.get_time(seal).is_after(window));
-        let is_ascending = before.zip(after).is_none_or(|(before, after)| before.sequence < after.sequence);
-        (is_ascending && !seals.is_empty() && before.iter().chain(&after).count() == seals.len())
-            .then_some([before, after])
+    /// Returns where the record places its robot. The caller checks that the seals are valid and of
+    /// one chain, and [`Self::list_boot_ends`].
+    pub fn locate(&self, area: &Area<'_>, window: Window, policy: &ClockPolicy) -> Presence {
+        if self.holes.is_empty() && !self.spans_window(window, policy) {
+            return Presence::Unknown;
+        }
+        area.locate(|index, region| {
+            region.locate_zone_intervals(&self.seals, self.indexed_absence.filter(|it| it.region_index == index))
+        })
     }
 }

@@ -1,47 +1,18 @@
-//! Decides from index summaries which seals can replace a robot's entries in the evidence.
+//! Builds a robot's [`PresenceRecord`] from the summaries and the seals in an index.
 
-use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
-use serde::{Deserialize, Serialize};
+use cbb_format::{Seal, Summary, SummaryFlags};
 
 use crate::geometry::Overlap;
 use crate::narrowing::{has_branches, is_unclean_restart};
 use crate::{
-    ChainStatus, ClockPolicy, IndexedAbsence, Interval, Narrowed, Reason, Region, Window, estimate_summary_times,
-    to_signed_time,
+    ClockPolicy, Hole, IndexedAbsence, Interval, Narrowed, Presence, PresenceRecord, Region, Window,
+    estimate_summary_times, to_signed_time,
 };
 
 /// The number of summaries after a window that are tried for a seal which is certainly after it.
 const MAX_SEAL_CANDIDATES: usize = 8;
-
-/// The seals that can replace a robot's entries in the evidence.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PresencePlan {
-    /// For an absence: the last seal, to which [`SealClock::get_previous_zone_interval_end`] adds the others.
-    /// For a silence: the seals on each side of the window.
-    ///
-    /// [`SealClock::get_previous_zone_interval_end`]: crate::SealClock::get_previous_zone_interval_end
-    pub sequences: Vec<u64>,
-    /// The seal that dates them, if they have no time estimate.
-    pub reference: Option<u64>,
-    /// True if the robot is covered and was elsewhere; false if it is incomplete.
-    pub is_continuous: bool,
-    /// For an incomplete robot that was elsewhere in the stored part of the window: the other parts.
-    /// Empty if nothing is stored in the window.
-    pub holes: Vec<Hole>,
-    /// The entries whose absence makes the robot incomplete.
-    pub missing: SequenceSet,
-    /// Whether the plan holds only if the seals place the robot outside.
-    pub needs_absence: bool,
-    /// What the index adds to the seals.
-    pub indexed_absence: Option<IndexedAbsence>,
-}
-
-impl PresencePlan {
-    /// Returns whether the index alone shows that the robot was outside.
-    pub fn is_outside(&self) -> bool {
-        self.indexed_absence.is_some_and(|absence| absence.is_conclusive)
-    }
-}
+/// A robot with more zone intervals in the window is read in full.
+const MAX_ZONE_INTERVALS: usize = 1024;
 
 /// The poses next to the run that spans a window.
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,33 +25,6 @@ pub struct PoseNeighbours<'a> {
     pub is_previous_linked: bool,
     /// Whether an entry before the run has a subject. Summaries mix the locations of a bridge's vehicles.
     pub can_be_bridge: bool,
-}
-
-/// Entries that the recorder lacks. A hole without any sequence is an unclean restart.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Hole {
-    /// The sequence after that of the entry before the hole.
-    pub first_sequence: u64,
-    /// The sequence before that of the entry after the hole, or `u64::MAX` after the head of the chain.
-    pub last_sequence: u64,
-    /// No missing entry is earlier.
-    pub from: i64,
-    /// No missing entry is later.
-    pub to: i64,
-    /// The zone of the entry before the hole, or the empty name.
-    pub last_zone: String,
-}
-
-impl Hole {
-    /// Returns why events are missing in this hole of a chain with `status`.
-    pub fn get_reason(&self, status: &ChainStatus) -> Reason {
-        let default = if self.last_sequence == u64::MAX { Reason::NotSealed } else { Reason::BacklogPending };
-        match self.first_sequence <= self.last_sequence {
-            true => status.explain_absence(self.first_sequence..=self.last_sequence, default),
-            false => Reason::UncleanRestart,
-        }
-    }
 }
 
 /// The summaries of one stream around a window.
@@ -98,143 +42,164 @@ pub struct PresencePlanner<'a> {
     pub regions: &'a [Region<'a>],
     /// The poses next to `narrowed.bracketed`.
     pub neighbours: PoseNeighbours<'a>,
-    /// A run with fewer entries is read, and then proves its own holes.
+    /// An incomplete robot with entries in the window is read if it has fewer, and then proves its own holes.
     pub min_attested_entries: u64,
+    /// Whether the absence must follow from the seals alone, because a bundle will hold it.
+    pub needs_proof: bool,
 }
 
 impl PresencePlanner<'_> {
-    /// Returns the seals that stand for the entries of `narrowed`, if the answer needs none of those.
-    /// The seals themselves may fall short, so confirm the plan with a [`SealClock`](crate::SealClock).
-    pub fn plan_presence(&self) -> Option<PresencePlan> {
-        if self.narrowed.is_regular {
-            self.plan_absence()
-        } else if self.narrowed.overlapping.is_empty() {
-            self.plan_silence()
-        } else {
-            // A zone query during a storm, or up to the present, would otherwise read most of the site.
-            self.plan_holes()
+    /// Returns the record that stands for the entries of `narrowed`, if the answer needs none of those.
+    /// `read_seal` returns the seal at a sequence.
+    pub fn find_record<E>(
+        &self,
+        mut read_seal: impl FnMut(u64) -> Result<Seal, E>,
+    ) -> Result<Option<PresenceRecord>, E> {
+        let run = self.get_run();
+        let is_needed = |it: &&Summary| !it.subjects.is_empty() || it.flags.intersects(SummaryFlags::UNMERGED);
+        let overlaps = Vec::from_iter(self.regions.iter().map(|region| {
+            run.chunk_by(|left, right| left.zones == right.zones).map(|it| region.measure_zones(it[0])).max()
+        }));
+        let is_candidate = |index: &usize| overlaps[*index].is_some_and(|overlap| overlap != Overlap::Whole);
+        let candidates = (0..overlaps.len()).filter(is_candidate);
+        if self.neighbours.can_be_bridge || run.iter().any(is_needed) || candidates.clone().next().is_none() {
+            return Ok(None);
         }
-    }
-
-    fn plan_absence(&self) -> Option<PresencePlan> {
-        let run = &self.summaries[self.narrowed.bracketed.clone()];
-        let absence = self.find_absence(run).or_else(|| self.find_sealed_absence(run))?;
-        Some(PresencePlan { is_continuous: true, ..self.select_seals(absence, [self.find_seal_after()?]) })
-    }
-
-    fn plan_silence(&self) -> Option<PresencePlan> {
-        let after_index = self.narrowed.overlapping.start;
-        let first = after_index.checked_sub(1).map_or(0, |index| self.summaries[index].range.sequences.last + 1);
-        let end = self.summaries.get(after_index).map_or(u64::MAX, |after| after.range.sequences.first);
-        let indexes = after_index.saturating_sub(1)..self.summaries.len().min(after_index + 1);
-        let is_outside_window = |index| self.date_seal(index).is_some_and(|(time, _)| !time.overlaps(self.window));
-        let run = &self.summaries[self.narrowed.bracketed.clone()];
-        // The answer has the last pose of a selected robot, which only its entries give.
-        let has_pose = self.neighbours.previous.is_some() || run.iter().any(|summary| summary.bounds.is_some());
-        let plan = if has_pose { self.find_absence(run)? } else { PresencePlan::default() };
-        (first < end && !indexes.is_empty() && indexes.clone().all(is_outside_window)).then(|| PresencePlan {
-            missing: SequenceSet::from_iter([SequenceRange::new(first, end - 1)]),
-            ..self.select_seals(plan, indexes)
-        })
-    }
-
-    fn plan_holes(&self) -> Option<PresencePlan> {
-        let Narrowed { bracketed, overlapping, .. } = self.narrowed;
-        let is_before = |&index: &usize| self.date_seal(index).is_some_and(|(time, _)| time.is_before(self.window));
-        let before = (bracketed.start.saturating_sub(1)..overlapping.start).rfind(is_before);
-        let run = &self.summaries[before.map_or(bracketed.start, |index| index.min(bracketed.start))..bracketed.end];
-        let irregular = [SummaryFlags::OVERFLOW, SummaryFlags::REDACTED, SummaryFlags::EXPIRED];
-        let is_irregular = |summary: &&Summary| {
-            summary.first.boot != summary.last.boot || irregular.iter().any(|&flag| summary.flags.intersects(flag))
+        let Some((holes, runs)) = self.list_stored_runs() else {
+            return Ok(None);
         };
-        if run.iter().map(|summary| summary.range.sequences.get_count()).sum::<u64>() < self.min_attested_entries
-            || run.iter().any(is_irregular)
+        let mut record = PresenceRecord { holes, ..PresenceRecord::default() };
+        for region_index in candidates {
+            let region = &self.regions[region_index];
+            let poses = self.neighbours.previous.into_iter().chain(run.iter().copied()).chain(self.neighbours.next);
+            let is_missed = !region.meets_path(poses.filter_map(|summary| summary.bounds));
+            record.indexed_absence = overlaps[region_index]
+                .filter(|_| is_missed && !self.needs_proof)
+                .and_then(|overlap| self.find_indexed_absence(region_index, overlap))
+                .filter(|absence| absence.is_conclusive || record.holes.is_empty());
+            let is_apart = |(_, last): &(u64, &Summary)| region.measure_zone(&last.last_zone) == Overlap::Disjoint;
+            if record.indexed_absence.is_none() && !runs.iter().all(is_apart) {
+                continue;
+            }
+            if record.seals.is_empty() && !self.add_seals(&mut record, &runs, &mut read_seal)? {
+                break;
+            }
+            if matches!(region.locate_zone_intervals(&record.seals, record.indexed_absence), Presence::Outside(_))
+                && (is_missed || self.are_outer_lines_outside(region, &record.seals, &mut read_seal)?)
+            {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    fn get_run(&self) -> &[&Summary] {
+        &self.summaries[self.narrowed.bracketed.clone()]
+    }
+
+    /// Returns the holes of the window, and for each hash-linked run that is not after it, the sequence before
+    /// which it needs no seal and its last summary. Returns `None` if only entries can show what is missing.
+    fn list_stored_runs(&self) -> Option<(Vec<Hole>, Vec<(u64, &Summary)>)> {
+        let Narrowed { bracketed, overlapping, is_regular, .. } = self.narrowed;
+        if *is_regular {
+            let mut later = self.summaries[bracketed.end - 1..].iter().take(MAX_SEAL_CANDIDATES);
+            return Some((Vec::new(), vec![(0, later.find(|summary| self.is_sealed_after(summary))?)]));
+        }
+        let irregular = [SummaryFlags::OVERFLOW, SummaryFlags::REDACTED, SummaryFlags::EXPIRED];
+        let is_irregular =
+            |it: &&Summary| it.first.boot != it.last.boot || irregular.iter().any(|&flag| it.flags.intersects(flag));
+        let entry_count: u64 = self.get_run().iter().map(|summary| summary.range.sequences.get_count()).sum();
+        if (!overlapping.is_empty() && entry_count < self.min_attested_entries)
+            || self.get_run().iter().any(is_irregular)
             || has_branches(self.summaries)
         {
             return None;
         }
-        // Of the summary before the bracket only the seal counts. It can start with a boot's entries without a zone.
-        let absence = self.find_absence(&self.summaries[bracketed.clone()]).filter(PresencePlan::is_outside)?;
-        let after = self.find_seal_after();
-        // One reference seal dates only one boot.
-        let get_reference = |index: Option<usize>| self.date_seal(index?)?.1;
-        let needs_two_references = get_reference(before).zip(get_reference(after)).is_some_and(|(a, b)| a != b);
-        let enrolment = (self.summaries[0].last.boot == 0).then_some(0);
-        let before = before.filter(|_| !needs_two_references).or(enrolment);
-        let holes = self.list_holes();
-        let missing = holes.iter().map(|hole| SequenceRange::new(hole.first_sequence, hole.last_sequence)).collect();
-        let plan = PresencePlan { holes, missing, ..self.select_seals(absence, before.into_iter().chain(after)) };
-        (!plan.holes.is_empty() && !plan.sequences.is_empty()).then_some(plan)
+        let stored = &self.summaries[bracketed.start..overlapping.end.max(bracketed.start)];
+        let runs = stored.chunk_by(|left, right| left.range.is_continued_by(&right.range));
+        let runs = Vec::from_iter(runs.map(|run| (run[0].range.sequences.first, run[run.len() - 1])));
+        Some((self.list_holes(), runs)).filter(|(holes, runs)| !holes.is_empty() && !runs.is_empty())
     }
 
-    /// Returns `plan` with the final seals of the summaries at `indexes`.
-    fn select_seals(&self, mut plan: PresencePlan, indexes: impl IntoIterator<Item = usize>) -> PresencePlan {
-        for index in indexes {
-            plan.sequences.push(self.summaries[index].range.sequences.last);
-            plan.reference = plan.reference.or_else(|| self.date_seal(index)?.1);
+    /// Adds a seal of each zone interval of `runs`, and returns whether `record` is then complete.
+    fn add_seals<E>(
+        &self,
+        record: &mut PresenceRecord,
+        runs: &[(u64, &Summary)],
+        read_seal: &mut impl FnMut(u64) -> Result<Seal, E>,
+    ) -> Result<bool, E> {
+        for (first_sequence, last) in runs.iter().rev() {
+            let mut next_sequence = Some(last.range.sequences.last);
+            while let Some(sequence) = next_sequence.filter(|sequence| sequence >= first_sequence) {
+                if record.seals.len() == MAX_ZONE_INTERVALS {
+                    return Ok(false);
+                }
+                let seal = read_seal(sequence)?;
+                let is_dated = record.get_time_at(&seal.body, 0, self.policy) != Interval::UNBOUNDED;
+                if !is_dated && let Some(reference) = self.find_dated_summary(seal.body.boot, sequence) {
+                    record.references.push(read_seal(reference.range.sequences.last)?);
+                }
+                next_sequence = record.get_previous_end(&seal.body, self.window, self.policy);
+                record.seals.push(seal);
+            }
         }
-        plan
+        record.seals.reverse();
+        record.references.retain(|_| record.holes.is_empty());
+        Ok(!record.holes.is_empty() || record.spans_window(self.window, self.policy))
     }
 
-    /// Returns the time of the final seal of the summary at `index`, and the reference seal that it depends on.
-    fn date_seal(&self, index: usize) -> Option<(Interval, Option<u64>)> {
-        let Summary { last, time_estimate, .. } = self.summaries[index];
-        let mut same_boot = self.summaries[index..].iter().take_while(|summary| summary.last.boot == last.boot);
-        let (source, estimate) = same_boot.find_map(|summary| Some((summary, summary.time_estimate?)))?;
-        let [from, to] = [source.last.monotonic_time, last.monotonic_time].map(to_signed_time);
-        let reference = time_estimate.is_none().then_some(source.range.sequences.last);
-        Some((self.policy.carry(estimate.into(), from, to), reference))
+    /// Returns whether the lines that lead into and out of the zone intervals of `seals` miss `region`. The boxes
+    /// of backlog's summaries span several zones, so they meet it more often than those of seals.
+    fn are_outer_lines_outside<E>(
+        &self,
+        region: &Region<'_>,
+        seals: &[Seal],
+        read_seal: &mut impl FnMut(u64) -> Result<Seal, E>,
+    ) -> Result<bool, E> {
+        let (first, last) = (&seals[0].body, &seals[seals.len() - 1].body);
+        let later = self.get_run().iter().copied().chain(self.neighbours.next);
+        let next = later.filter(|it| it.range.sequences.last > last.sequence).find_map(|it| it.bounds);
+        let mut boxes = seals.iter().filter_map(|seal| seal.body.bounds);
+        if region.meets_path(boxes.clone().next_back().into_iter().chain(next)) {
+            return Ok(false);
+        }
+        let Some(previous_end) = first.zone_since_sequence.checked_sub(1) else {
+            return Ok(true);
+        };
+        let previous = read_seal(previous_end)?.body.bounds;
+        Ok(previous.is_some() && !region.meets_path(previous.into_iter().chain(boxes.next().or(next))))
     }
 
-    fn find_seal_after(&self) -> Option<usize> {
-        let is_after = |&index: &usize| self.date_seal(index).is_some_and(|(time, _)| time.is_after(self.window));
-        (self.narrowed.bracketed.end - 1..self.summaries.len()).take(MAX_SEAL_CANDIDATES).find(is_after)
+    /// Returns the first summary of `boot` from `sequence` on whose final seal has a time estimate.
+    fn find_dated_summary(&self, boot: u32, sequence: u64) -> Option<&Summary> {
+        let later = &self.summaries[self.summaries.partition_point(|it| it.range.sequences.last < sequence)..];
+        later.iter().copied().take_while(|it| it.last.boot == boot).find(|it| it.time_estimate.is_some())
     }
 
-    /// Returns a plan without seals if the index shows that `run` can be outside a region.
-    fn find_absence(&self, run: &[&Summary]) -> Option<PresencePlan> {
+    /// Returns whether the final seal of `summary` is certainly after the window.
+    fn is_sealed_after(&self, summary: &Summary) -> bool {
+        self.find_dated_summary(summary.last.boot, summary.range.sequences.last).is_some_and(|source| {
+            let [from, to] = [source, summary].map(|it| to_signed_time(it.last.monotonic_time));
+            source.time_estimate.is_some_and(|it| self.policy.carry(it.into(), from, to).is_after(self.window))
+        })
+    }
+
+    /// Returns what the index shows of a region that the poses miss, and that the run's zones have `overlap` with.
+    fn find_indexed_absence(&self, region_index: usize, overlap: Overlap) -> Option<IndexedAbsence> {
         let PoseNeighbours { previous, is_previous_linked, .. } = self.neighbours;
-        self.iter_missed_regions(run).find_map(|(region_index, region, overlap)| {
-            // Only the seals show whether each of several zone intervals has a pose.
-            let is_conclusive = overlap == Overlap::Disjoint || {
-                let Summary { zones, last_zone, .. } = previous.filter(|_| is_previous_linked)?;
-                zones.len() == 1 && run.iter().all(|it| it.zones == *zones) && region.can_poses_exclude(last_zone)
-            };
-            let indexed_absence = Some(IndexedAbsence { region_index, is_conclusive });
-            Some(PresencePlan { needs_absence: true, indexed_absence, ..PresencePlan::default() })
-        })
-    }
-
-    /// Returns a plan without seals if the zones in the seals alone can place `run` outside a region.
-    /// A summary also has zones from before the window, such as the empty one of a boot's first entries.
-    fn find_sealed_absence(&self, run: &[&Summary]) -> Option<PresencePlan> {
-        let last_zone = &run.last()?.last_zone;
-        self.iter_missed_regions(run)
-            .any(|(_, region, _)| region.measure_zone(last_zone) == Overlap::Disjoint)
-            .then(|| PresencePlan { needs_absence: true, ..PresencePlan::default() })
-    }
-
-    /// Returns each region that the poses around the window miss and that encloses no zone of `run`, with its
-    /// index and the largest overlap of those zones. There is none if a result can need an entry of `run`.
-    fn iter_missed_regions(&self, run: &[&Summary]) -> impl Iterator<Item = (usize, &Region<'_>, Overlap)> {
-        let PoseNeighbours { previous, next, can_be_bridge, .. } = self.neighbours;
-        let is_needed =
-            |summary: &&Summary| !summary.subjects.is_empty() || summary.flags.intersects(SummaryFlags::UNMERGED);
-        let regions = if can_be_bridge || run.iter().any(is_needed) { &[] } else { self.regions };
-        let bracketed = self.summaries[self.narrowed.bracketed.clone()].iter().copied();
-        let path = previous.into_iter().chain(bracketed).chain(next).filter_map(|summary| summary.bounds);
-        regions.iter().enumerate().filter_map(move |(region_index, region)| {
-            let zone_sets = run.chunk_by(|left, right| left.zones == right.zones);
-            let overlap = zone_sets.map(|summaries| region.measure_zones(summaries[0])).max()?;
-            (overlap != Overlap::Whole && !region.meets_path(path.clone())).then_some((region_index, region, overlap))
-        })
+        // Only the seals show whether each of several zone intervals has a pose.
+        let is_conclusive = overlap == Overlap::Disjoint || {
+            let Summary { zones, last_zone, .. } = previous.filter(|_| is_previous_linked)?;
+            zones.len() == 1
+                && self.get_run().iter().all(|it| it.zones == *zones)
+                && self.regions[region_index].can_poses_exclude(last_zone)
+        };
+        Some(IndexedAbsence { region_index, is_conclusive })
     }
 
     /// Returns the holes and the unclean restarts that overlap the window.
     fn list_holes(&self) -> Vec<Hole> {
-        let open_end =
-            Hole { first_sequence: 0, last_sequence: u64::MAX, from: i64::MIN, to: i64::MAX, last_zone: String::new() };
-        let (mut holes, mut next) = (Vec::new(), open_end.clone());
+        let (mut holes, mut next) = (Vec::new(), Hole::ALL);
         let times = estimate_summary_times(self.summaries.iter().copied(), self.policy);
         for (index, (summary, [start, end])) in self.summaries.iter().zip(times).enumerate() {
             let sequences = summary.range.sequences;
@@ -244,7 +209,7 @@ impl PresencePlanner<'_> {
                 holes.push(Hole { last_sequence: sequences.first - 1, to: start.latest, ..next });
             }
             let last_zone = summary.last_zone.to_string();
-            next = Hole { first_sequence: sequences.last + 1, from: end.earliest, last_zone, ..open_end };
+            next = Hole { first_sequence: sequences.last + 1, from: end.earliest, last_zone, ..Hole::ALL };
         }
         holes.push(next);
         holes.retain(|hole| Interval::new(hole.from, hole.to).overlaps(self.window));

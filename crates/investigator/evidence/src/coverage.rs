@@ -1,15 +1,15 @@
 //! Decides whether one robot is selected, and which spans of it are missing.
 
 use cbb_causality::{
-    ChainEntry, ChainStatus, Defect, EntryKind, EntryTime, MissingSpan, Presence, Reason, SealClock, TimeBasis, Window,
-    find_missing_spans, find_presence_range, list_boot_ends,
+    ChainEntry, ChainStatus, Defect, EntryKind, EntryTime, Hole, MissingSpan, Presence, PresenceRecord, Reason,
+    TimeBasis, Window, find_missing_spans, find_presence_range,
 };
 use cbb_format::system::is_system_type;
 use cbb_format::{Seal, StreamClass};
 
 use crate::chain::{Branch, find_entry};
 use crate::location::Locator;
-use crate::location_version_1::{is_selected_by_entries, is_selected_by_seals};
+use crate::location_version_1::{is_selected_by_entries, is_selected_by_seals, read_silence};
 use crate::{BundleVersion, DecodedRobot, EvidenceError, EvidenceHeader, Incomplete, LastPose};
 
 /// The outcome for a robot that the selection must account for.
@@ -61,11 +61,11 @@ pub(crate) fn assess_coverage(
     let location = Location { presence: Presence::Unknown, is_selected: true, last_poses: Vec::new() };
     let coverage = Coverage { location, missing: Vec::new(), basis: TimeBasis::Proven };
     let mut assessor = Assessor { robot, header, window: selection.window(), site_windows, coverage };
-    if robot.presence_seals.is_empty() {
-        assessor.assess_segments();
-    } else {
-        let result = assessor.assess_seals(&robot.presence_seals);
-        result.map_err(|reason| EvidenceError::InvalidPresence { robot: robot.record.name.clone(), reason })?;
+    match &robot.presence {
+        None => assessor.assess_segments(),
+        Some(presence) => assessor
+            .assess_presence(presence)
+            .map_err(|reason| EvidenceError::InvalidPresence { robot: robot.record.name.clone(), reason })?,
     }
     if header.version > BundleVersion::V1 {
         assessor.join_spans();
@@ -156,55 +156,49 @@ impl Assessor<'_> {
         })
     }
 
-    fn assess_seals(&mut self, seals: &[Seal]) -> Result<(), &'static str> {
-        let record = &self.robot.record;
-        if !matches!(record.chains[..], [chain] if seals.iter().all(|seal| seal.body.chain == chain.id)) {
+    fn assess_presence(&mut self, presence: &PresenceRecord) -> Result<(), &'static str> {
+        let (record, header, status) = (&self.robot.record, self.header, self.get_chain_status(0));
+        if !matches!(record.chains[..], [chain] if presence.iter_seals().all(|seal| seal.body.chain == chain.id)) {
             return Err("they are not of the robot's only chain");
         }
-        let reference = self.robot.reference_seal.as_ref().map(|seal| &seal.body);
-        let clock = SealClock { policy: record.get_clock_policy(self.header), reference };
-        let (header, status) = (self.header, self.get_chain_status(0));
-        let (area, indexed_absence) = (header.get_area(), self.robot.indexed_absence);
-        let locate = |presence, seals: &[Seal]| {
-            Location::new(header, presence, || is_selected_by_seals(seals, &header.selection))
-        };
+        let create_location =
+            |verdict, seals| Location::new(header, verdict, || is_selected_by_seals(seals, &header.selection));
         if status.defects.iter().any(|defect| defect.reason == Reason::Fork) {
             // The seals show nothing about the other branch.
             self.add_missing_span(MissingSpan { reason: Reason::Fork, span: self.window, previous_index: None }, "");
-            self.coverage.location = locate(area.locate_zone_intervals(&[], None), &[]);
+            self.coverage.location = create_location(header.get_area().locate(|_, _| Presence::Unknown), &[]);
             return Ok(());
         }
         self.coverage.basis = TimeBasis::Estimated;
-        if self.robot.is_continuous {
-            if !list_boot_ends(seals).all(|seal| self.is_on_shutdown(seal)) {
-                return Err("they span a restart without its shutdown entry");
-            }
-            self.coverage.location = locate(area.locate_zone_intervals(seals, indexed_absence), seals);
-            let is_proven = clock.spans_window(seals, self.window) && !self.coverage.location.is_selected;
-            return is_proven
-                .then_some(())
-                .ok_or("they do not place the robot outside the selected area for the whole window");
+        let policy = record.get_clock_policy(header);
+        if header.version == BundleVersion::V1 && !presence.holes.is_empty() {
+            let (before, silence) = read_silence(presence, self.window, &policy)?;
+            self.add_holes(header.attested_holes.get(&record.name).map_or(&[], Vec::as_slice), &silence, &status);
+            self.coverage.location = create_location(Presence::Unknown, before);
+            return Ok(());
         }
+        if !presence.list_boot_ends().all(|seal| self.is_on_shutdown(seal)) {
+            return Err("they span a restart without its shutdown entry");
+        }
+        if let Some(first) = presence.holes.first() {
+            self.add_holes(&presence.holes, first, &status);
+        }
+        self.coverage.location =
+            create_location(presence.locate(&header.get_area(), self.window, &policy), &presence.seals);
+        let is_proven = !self.coverage.location.is_selected
+            && (header.version > BundleVersion::V1 || presence.spans_window(self.window, &policy));
+        is_proven.then_some(()).ok_or("they do not place the robot outside the selected area for the whole window")
+    }
 
-        let [before, after] =
-            clock.split_silence(seals, self.window).ok_or("they are not on each side of the window")?;
-        let missing = before.map_or(0, |seal| seal.sequence.saturating_add(1))
-            ..=after.map_or(u64::MAX, |seal| seal.sequence.saturating_sub(1));
-        let reason =
-            status.explain_absence(missing, if after.is_some() { Reason::BacklogPending } else { Reason::NotSealed });
-        let last_zone = before.map_or("", |seal| &seal.zone);
-        for hole in header.attested_holes.get(&self.robot.record.name).into_iter().flatten() {
-            let (reason, span) = (hole.get_reason(&status), Window { from: hole.from, to: hole.to });
-            self.add_missing_span(MissingSpan { reason, span, previous_index: None }, &hole.last_zone);
+    /// Adds the spans of `holes`. An attestation never makes a robot covered: if none is in a site window, `default` spans them all.
+    fn add_holes(&mut self, holes: &[Hole], default: &Hole, status: &ChainStatus) {
+        let describe = |hole: &Hole, span| MissingSpan { reason: hole.get_reason(status), span, previous_index: None };
+        for hole in holes {
+            self.add_missing_span(describe(hole, Window { from: hole.from, to: hole.to }), &hole.last_zone);
         }
-        // An attestation can narrow what is missing, but never makes a robot covered.
         if self.coverage.missing.is_empty() {
-            self.add_missing_span(MissingSpan { reason, span: self.window, previous_index: None }, last_zone);
+            self.add_missing_span(describe(default, self.window), &default.last_zone);
         }
-        let before = &seals[..usize::from(before.is_some())];
-        let has_holes = header.attested_holes.contains_key(&self.robot.record.name);
-        self.coverage.location = locate(area.locate_silence(before.first(), has_holes, indexed_absence), before);
-        Ok(())
     }
 
     fn is_on_shutdown(&self, Seal { body, .. }: &Seal) -> bool {

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_causality::{Area, Hole, IndexedAbsence, ZoneMap};
-use cbb_format::FormatError;
+use cbb_causality::{Area, Hole, PresenceRecord, ZoneMap};
 use cbb_format::codec::{Reader, WriteExt};
-use cbb_format::{FleetId, PublicKey, Seal, StoredRecord, StreamClass};
+use cbb_format::{FleetId, FormatError, PublicKey, StoredRecord, StreamClass};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -52,8 +51,7 @@ pub struct EvidenceHeader {
     /// The targets that the recorder looked up and found to match, but left out.
     #[serde(default, skip_serializing_if = "OmittedTargets::is_empty")]
     pub omitted_targets: OmittedTargets,
-    /// By robot whose seals show a silence: the parts of it that are missing. The recorder attests
-    /// that it holds the rest, in which the robot was outside the selected zones.
+    /// Only in a version 1 bundle, by robot whose seals show a silence: the parts of it that are missing.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attested_holes: BTreeMap<String, Vec<Hole>>,
     /// The selected types that no stored entry of the site's robots has.
@@ -81,17 +79,8 @@ pub struct RobotEvidence {
     pub record: RobotRecord,
     /// Segments of any of the robot's chains, in any order. They may overlap.
     pub segments: Vec<EvidenceSegment>,
-    /// Seals of one chain, in ascending order, that decide the robot's coverage in place of its
-    /// segments. They show either that it was elsewhere, or that it was silent.
-    pub presence_seals: Vec<Seal>,
-    /// A seal of the same chain that dates those `presence_seals` which have no time estimate.
-    pub reference_seal: Option<Seal>,
-    /// Whether the recorder attests that it holds every entry that `presence_seals` span, and that
-    /// none is an overflow. If false, the seals are the two sides of a silence.
-    pub is_continuous: bool,
-    /// What the recorder's index adds to `presence_seals`.
-    /// No bundle holds this, so an export must prove it with seals or entries.
-    pub indexed_absence: Option<IndexedAbsence>,
+    /// Decides the coverage of a robot that was elsewhere, in place of its segments.
+    pub presence: Option<PresenceRecord>,
     /// Whether an up-to-date quorum of the robot's replicas answered.
     pub is_available: bool,
     /// The durable findings to list in the answer.
@@ -101,16 +90,7 @@ pub struct RobotEvidence {
 impl RobotEvidence {
     /// Creates the evidence for an available robot of which nothing is stored.
     pub fn new(record: RobotRecord) -> Self {
-        Self {
-            record,
-            segments: Vec::new(),
-            presence_seals: Vec::new(),
-            reference_seal: None,
-            is_continuous: false,
-            indexed_absence: None,
-            is_available: true,
-            findings: Vec::new(),
-        }
+        Self { record, segments: Vec::new(), presence: None, is_available: true, findings: Vec::new() }
     }
 }
 

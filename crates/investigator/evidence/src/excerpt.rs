@@ -3,7 +3,7 @@
 //! The hash in the citing entry authenticates an excerpt, so it needs no seal and no neighbours.
 //! Its time bounds cannot be recomputed without them, so the recorder attests those.
 
-use cbb_causality::{EntryTime, TimeBasis, Timeline, list_boot_ends};
+use cbb_causality::{EntryTime, TimeBasis, Timeline};
 use cbb_format::{Compression, DecodedSegment, FormatError, Payload, SegmentBuilder, StreamClass};
 
 use crate::listing::Listing;
@@ -70,7 +70,7 @@ impl DecodedRobot {
 
     /// Returns whether no claim of the answer depends on the robot's segments.
     pub(crate) fn gives_only_context(&self, header: &EvidenceHeader) -> bool {
-        !self.is_accountable(header) && list_boot_ends(&self.presence_seals).next().is_none()
+        !self.is_accountable(header) && self.presence.iter().all(|it| it.list_boot_ends().next().is_none())
     }
 
     /// Returns whether the robot's entries are excerpts.

@@ -2,7 +2,7 @@
 //!
 //! It leaves out robots whose location is unknown, so it shows no absence.
 
-use cbb_causality::find_presence_range;
+use cbb_causality::{ClockPolicy, Hole, PresenceRecord, Window, find_presence_range};
 use cbb_format::{BoundingBox, Seal};
 
 use crate::chain::Branch;
@@ -13,6 +13,30 @@ pub(crate) fn is_selected_by_seals(seals: &[Seal], selection: &Selection) -> boo
     let is_in_zone = selection.zones.is_empty() || seals.iter().any(|seal| lists_zone(selection, &seal.body.zone));
     let mut boxes = seals.iter().filter_map(|seal| seal.body.bounds);
     is_in_zone && selection.near.is_none_or(|circle| boxes.any(|bounds| circle.intersects(bounds)))
+}
+
+/// Reads the seals of an incomplete robot: one before `window`, one after it, or both. Returns the first of
+/// those, and the hole between them. A seal of boot 0, which only creates the chain, is before any window.
+pub(crate) fn read_silence<'a>(
+    record: &'a PresenceRecord,
+    window: Window,
+    policy: &ClockPolicy,
+) -> Result<(&'a [Seal], Hole), &'static str> {
+    let get_time = |Seal { body, .. }: &Seal| record.get_time_at(body, body.monotonic_time, policy);
+    let before = record.seals.first().filter(|seal| seal.body.boot == 0 || get_time(seal).is_before(window));
+    let after = record.seals.last().filter(|seal| get_time(seal).is_after(window));
+    let is_ascending = before.zip(after).is_none_or(|(before, after)| before.body.sequence < after.body.sequence);
+    if !is_ascending || before.iter().chain(&after).count() != record.seals.len() {
+        return Err("they are not on each side of the window");
+    }
+    let first_sequence = before.map_or(0, |seal| seal.body.sequence.saturating_add(1));
+    let hole = Hole {
+        first_sequence,
+        last_sequence: after.map_or(u64::MAX, |seal| seal.body.sequence.saturating_sub(1)).max(first_sequence),
+        last_zone: before.map_or("", |seal| &seal.body.zone).to_owned(),
+        ..Hole::ALL
+    };
+    Ok((before.map_or(&[], std::slice::from_ref), hole))
 }
 
 /// Returns whether the entries of `robot` select it.

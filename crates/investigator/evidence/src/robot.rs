@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cbb_causality::{AnomalyCause, EntryKind, IndexedAbsence, Window};
+use cbb_causality::{AnomalyCause, EntryKind, PresenceRecord, Window};
 use cbb_format::{ChainId, Seal, StreamClass, Token};
 use cbb_spill::SpillVec;
 
@@ -20,10 +20,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct DecodedRobot {
     pub(crate) record: RobotRecord,
-    pub(crate) presence_seals: Vec<Seal>,
-    pub(crate) reference_seal: Option<Seal>,
-    pub(crate) is_continuous: bool,
-    pub(crate) indexed_absence: Option<IndexedAbsence>,
+    pub(crate) presence: Option<PresenceRecord>,
     pub(crate) is_available: bool,
     pub(crate) findings: Vec<FindingRecord>,
     pub(crate) segments: SpillVec<LoadedSegment>,
@@ -107,26 +104,14 @@ impl DecodedRobot {
         options: DecodeOptions,
         executor: &impl Executor,
     ) -> Result<Self, EvidenceError> {
-        let RobotEvidence {
-            record,
-            segments,
-            presence_seals,
-            reference_seal,
-            is_continuous,
-            indexed_absence,
-            is_available,
-            findings,
-        } = evidence;
+        let RobotEvidence { record, segments, presence, is_available, findings } = evidence;
         let decoder = SegmentDecoder { header, record: &record, options };
-        decoder.verify_seals(presence_seals.iter().chain(&reference_seal))?;
+        decoder.verify_seals(presence.iter().flat_map(PresenceRecord::iter_seals))?;
         let segments = decoder.decode_all(segments, executor)?;
         let (branches, indexes, coverage) = (Vec::new(), Vec::new(), None);
         let mut robot = Self {
             record,
-            presence_seals,
-            reference_seal,
-            is_continuous,
-            indexed_absence,
+            presence,
             is_available,
             findings,
             segments,
@@ -176,9 +161,9 @@ impl DecodedRobot {
         &self.skipped
     }
 
-    /// Returns the presence seals and their reference seal.
+    /// Returns the seals of the presence record.
     pub fn list_standalone_seals(&self) -> impl Iterator<Item = &Seal> {
-        self.presence_seals.iter().chain(&self.reference_seal)
+        self.presence.iter().flat_map(PresenceRecord::iter_seals)
     }
 
     pub(crate) fn create_decoder<'a>(&'a self, header: &'a EvidenceHeader) -> SegmentDecoder<'a> {
@@ -188,7 +173,7 @@ impl DecodedRobot {
     /// Returns whether coverage or results depend on the robot's segments. Otherwise they give
     /// only context, which the citing entries' hashes authenticate.
     pub(crate) fn is_accountable(&self, header: &EvidenceHeader) -> bool {
-        (self.coverage.is_some() && self.presence_seals.is_empty())
+        (self.coverage.is_some() && self.presence.is_none())
             || self.indexes.iter().any(|index| !index.with_subjects.is_empty())
             || !header.path.is_empty()
             || (self.is_selected() && !self.segments.is_empty())

@@ -121,10 +121,15 @@ impl ProofSource {
         ProofRequest { site: site.map(|site| site.id), window_end_ns, ranges, timeout }
     }
 
+    /// Returns when a read of the log that first waits for up to `timeout` is abandoned.
+    pub(crate) fn get_deadline(&self, timeout: Duration) -> Instant {
+        self.outage_deadline.unwrap_or_else(|| Instant::now() + timeout + ASSEMBLY_TIMEOUT)
+    }
+
     /// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
     pub(crate) async fn request_proofs(&self, request: ProofRequest) -> LogProofs {
-        let deadline = self.outage_deadline.unwrap_or_else(|| Instant::now() + request.timeout + ASSEMBLY_TIMEOUT);
-        let result = tokio::time::timeout_at(deadline, self.transparency.prove(&request)).await;
+        let result =
+            tokio::time::timeout_at(self.get_deadline(request.timeout), self.transparency.prove(&request)).await;
         let result = result.map_err(|error| error.to_string()).and_then(|it| it.map_err(|error| error.to_string()));
         result.inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs")).unwrap_or_default()
     }

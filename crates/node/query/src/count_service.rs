@@ -87,22 +87,21 @@ impl Service {
             && Instant::now() < context.deadline
             && context.row_count.load(Ordering::Relaxed) < MAX_REPLY_ROW_COUNT
         {
-            let (candidates, rest) = self.read_next_block(&filter, range, window, false).await?;
+            let (blocks, rest) = self.read_next_blocks(vec![(filter.clone(), range)], window, false).await?.remove(0);
             let scanned = SequenceRange::new(range.first, rest.map_or(range.last, |rest| rest.first - 1));
             remainder.remove(scanned);
-            let Some(candidates) = candidates else {
-                continue;
-            };
             let (counter, row_count) = (context.counter.clone(), tally.get_row_count());
             let count = move || {
                 // Records can overlap each other, and extend past the block.
                 let mut next_sequence = scanned.first;
-                candidates.visit_matches(|entry, interval| {
-                    if (next_sequence..=scanned.last).contains(&entry.header.sequence) {
-                        next_sequence = entry.header.sequence + 1;
-                        counter.add_event(&mut tally, entry.event_type, entry.zone, interval);
-                    }
-                })?;
+                for candidates in blocks {
+                    candidates.visit_matches(|entry, interval| {
+                        if (next_sequence..=scanned.last).contains(&entry.header.sequence) {
+                            next_sequence = entry.header.sequence + 1;
+                            counter.add_event(&mut tally, entry.event_type, entry.zone, interval);
+                        }
+                    })?;
+                }
                 Ok::<_, ServiceError>(tally)
             };
             tally = self.platform.run_blocking(WorkClass::Query, count).await?;

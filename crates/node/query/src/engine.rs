@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use cbb_causality::Window;
 use cbb_consensus::Control;
+use cbb_control_state::ControlState;
 use cbb_evidence::{Answer, EvidenceError, Selection, SiteScope};
 use cbb_format::{ChainId, NodeId, RobotId, TimeInterval};
 use cbb_platform::{FairPool, Permit, Platform};
@@ -197,6 +198,13 @@ impl Engine {
     }
 }
 
+/// Returns whether two versions of the state agree in all that an answer depends on. Most differ only in the log's head.
+fn has_same_registry(left: &ControlState, right: &ControlState) -> bool {
+    (left.registry_version, left.findings.len()) == (right.registry_version, right.findings.len())
+        && Arc::ptr_eq(&left.transparency.settings, &right.transparency.settings)
+        && left.shards.iter().map(Arc::as_ptr).eq(right.shards.iter().map(Arc::as_ptr))
+}
+
 /// Answers queries, and serves this node's data to the queries of others. Clones share one engine.
 #[derive(Clone)]
 pub struct QueryEngine(pub(crate) Arc<Engine>);
@@ -344,7 +352,7 @@ impl ScopedEngine {
         let start = tokio::time::Instant::now();
         loop {
             remaining_attempts -= 1;
-            let (result, session) = attempt(self.start_session(remaining_attempts == 0).await).await;
+            let (result, session) = self.run_attempt(&attempt, remaining_attempts == 0).await;
             if let Err(QueryError::Evidence(EvidenceError::UnregisteredChain { robot, chain })) = &result
                 && self.0.wait_for_registration(robot, *chain).await
                 && start.elapsed() < REGISTRATION_TIMEOUT
@@ -366,15 +374,33 @@ impl ScopedEngine {
 
     /// Starts a session that reads only indexes, and takes whatever replicas answer.
     pub(crate) async fn start_lookup_session(&self) -> Session {
-        self.start_session(true).await
+        self.create_session(self.0.confirm_state().await, true)
     }
 
-    async fn start_session(&self, is_last_attempt: bool) -> Session {
-        let (engine, timer) = (self.0.clone(), Arc::new(PhaseTimer::new()));
-        let is_state_confirmed = engine.confirm_state().await;
+    /// Runs `attempt` while the state that it uses is being confirmed, and again if that state was outdated.
+    async fn run_attempt<T, F>(&self, attempt: impl Fn(Session) -> F, is_last_attempt: bool) -> (T, Session)
+    where
+        F: Future<Output = (T, Session)>,
+    {
+        let session = self.create_session(true, is_last_attempt);
+        let (state, timer) = (session.state.clone(), session.timer.clone());
+        let confirmation = async {
+            let is_confirmed = self.0.confirm_state().await;
+            let is_current = is_confirmed && has_same_registry(&state, &self.0.control.get_state());
+            is_current.then_some(()).ok_or(is_confirmed)
+        };
+        let result = tokio::try_join!(biased; confirmation, async { Ok(attempt(session).await) });
         timer.end_phase("registry");
+        match result {
+            Ok(((), output)) => output,
+            Err(is_confirmed) => attempt(Session { timer, ..self.create_session(is_confirmed, is_last_attempt) }).await,
+        }
+    }
+
+    fn create_session(&self, is_state_confirmed: bool, is_last_attempt: bool) -> Session {
+        let engine = self.0.clone();
         Session {
-            timer,
+            timer: Arc::new(PhaseTimer::new()),
             sites: self.1.clone(),
             holders: Arc::new(HolderClient::new(engine.clone())),
             is_state_confirmed,

@@ -61,7 +61,11 @@ impl Session {
             let mut holders = self.holders.rank_holders(stream, &portion.holders);
             let mut sequences = portion.sequences.clone();
             while !sequences.is_empty() {
-                let Some(page) = self.read_page(&mut holders, *stream, sequences).await else {
+                let page = match plan.find_records(stream, &sequences) {
+                    (records, _) if records.is_empty() => self.read_page(&mut holders, *stream, sequences).await,
+                    (records, remainder) => Some(Page { records, remainder }),
+                };
+                let Some(page) = page else {
                     if !self.is_last_attempt {
                         let cause = format!("nodes {holders:?} did not serve robot {}", plan.robot.name);
                         return Err(QueryError::Interrupted(cause));

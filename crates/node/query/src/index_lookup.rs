@@ -2,15 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cbb_causality::{ClockPolicy, OverlapCache, PresencePlanner, Window, estimate_summary_times, list_undated_entries};
 use cbb_evidence::SkippedEntries;
-use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, Summary, SummaryFlags};
-use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
+use cbb_format::{
+    NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags, TimeInterval,
+};
+use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex, StreamStatus};
+use futures::{StreamExt, TryStreamExt};
 
-use crate::messages::{ChainNeed, IndexLookup, Need, Scope, StreamLookup};
+use crate::messages::{ChainNeed, IndexLookup, Need, RobotNeed, Scope, StreamLookup, StreamSearch};
 use crate::pose_search::PoseSearch;
-use crate::service::{Service, ServiceError};
+use crate::presence::{FetchedSeal, LookupInterrupt, PresenceProof};
+use crate::service::{Service, ServiceError, concatenate_records};
 use crate::type_filter::TypeFilter;
 use crate::window_search::{Block, find_losses, find_proven_range, list_summaries, locate_window, narrow_to_records};
 
@@ -18,91 +23,125 @@ use crate::window_search::{Block, find_losses, find_proven_range, list_summaries
 const MAX_UNCHECKED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
 /// The most earlier records of one stream that are read for their retained entries.
 const MAX_RETAINED_RECORDS: usize = 4096;
+/// A replica that lags by more records costs the index lookup a second round trip.
+const RECENT_HEAD_COUNT: usize = 4;
+/// A replica whose head is this long after a window expects that the others hold all of the window too.
+const SETTLED_MARGIN_NS: i64 = NANOSECONDS_PER_SECOND;
+/// A reply has the records that a stream needs up to this estimated size, and up to a total, which saves a call for each.
+const MAX_ATTACHED_STREAM_BYTES: u64 = 256 << 10;
+const MAX_ATTACHED_BYTES: usize = 4 << 20;
+/// About the size of an entry without its payload.
+const ENTRY_BYTES: u64 = 100;
+/// About the size of a live record, which is the least that a range of entries takes.
+const MIN_RECORD_BYTES: u64 = 4 << 10;
+const MAX_CONCURRENT_SEAL_READS: usize = 64;
 
 /// One stream of a robot in an index lookup.
+#[derive(Clone)]
 struct Subject {
     robot_index: usize,
-    enrolled_at: i64,
-    moved_at: i64,
-    need: Need,
+    robot: RobotNeed,
     /// Whether another replica searches the window.
     is_delegated: bool,
     status: StreamStatus,
+    fetched_seals: Vec<FetchedSeal>,
+}
+
+/// What the lookups of all streams of one request share.
+struct LookupContext {
+    scope: Scope,
+    /// One for each region of the area.
+    caches: [OverlapCache; 2],
+    attached_bytes: AtomicUsize,
 }
 
 /// What the index alone tells of a [`Subject`].
-struct WindowLookup {
-    robot_index: usize,
-    lookup: StreamLookup,
-    /// The first sequence of the window's run, if retained entries precede it and are needed.
-    retained_end: Option<u64>,
-    is_forked: bool,
+enum Outcome {
+    /// It is a bystander that does not concern the result.
+    Irrelevant,
+    /// As [`LookupInterrupt::MissingSeal`].
+    MissingSeal(Box<Subject>, u64),
+    Found {
+        robot_index: usize,
+        lookup: StreamLookup,
+        /// The first sequence of the window's run, if retained entries precede it and are needed.
+        retained_end: Option<u64>,
+        is_forked: bool,
+    },
 }
 
 impl Service {
     pub(crate) async fn look_up_index(&self, request: IndexLookup) -> Result<Vec<Vec<StreamLookup>>, ServiceError> {
-        let scope = Arc::new(request.scope);
+        let scope = &request.scope;
+        let context =
+            Arc::new(LookupContext { scope: scope.clone(), caches: Default::default(), attached_bytes: 0.into() });
         let is_long = scope.window.to.saturating_sub(scope.window.from) > MAX_UNCHECKED_WINDOW_NS;
         let mut reply: Vec<Vec<StreamLookup>> = request.robots.iter().map(|_| Vec::new()).collect();
         // The ranges are read before the indexes, so every entry that they name is considered.
-        let (mut subjects, mut entry_needs) = (Vec::new(), Vec::new());
+        let mut subjects = Vec::with_capacity(reply.len());
         for (robot_index, robot) in request.robots.into_iter().enumerate() {
             for status in self.store.list_streams(robot.robot) {
-                if let Need::Entries(chains) = &robot.need {
-                    let need = chains.iter().find(|need| need.chain == status.key.chain);
-                    entry_needs.extend(need.map(|need| (status.key, (robot_index, status, need.clone()))));
-                    continue;
+                if is_long && !matches!(robot.need, Need::Bystander | Need::Entries(_) | Need::Ranges) {
+                    check_entry_count(self.count_entries(&status, scope.window).await?, scope)?;
                 }
-                if is_long && !matches!(robot.need, Need::Bystander) {
-                    check_entry_count(self.count_entries(&status, scope.window).await?, &scope)?;
-                }
-                let (enrolled_at, moved_at, need) = (robot.enrolled_at, robot.moved_at, robot.need.clone());
-                let is_delegated = robot.lookup_node.is_some_and(|node| node != self.node) && !status.is_forked;
-                subjects.push((status.key, Subject { robot_index, enrolled_at, moved_at, need, is_delegated, status }));
+                let (robot, is_delegated) = (robot.clone(), robot.lookup_node.is_some_and(|node| node != self.node));
+                subjects.push((
+                    status.key,
+                    Subject { robot_index, robot, is_delegated, status, fetched_seals: Vec::new() },
+                ));
             }
         }
-
-        let search = |index: &StreamIndex<'_>, (robot_index, status, need): &(usize, StreamStatus, ChainNeed)| {
-            Ok((*robot_index, status.is_forked, look_up_entries(index, status, need)?))
-        };
-        for (robot_index, is_forked, mut lookup) in self.store.search_streams(entry_needs, search).await? {
-            if is_forked {
-                self.add_fork(&mut lookup).await?;
-            }
-            reply[robot_index].push(lookup);
-        }
-
-        let shared_scope = scope.clone();
-        let caches: [OverlapCache; 2] = Default::default();
-        let search =
-            move |index: &StreamIndex<'_>, subject: &Subject| look_up_window(index, &shared_scope, &caches, subject);
         let mut entry_count = 0;
-        for found in self.store.search_streams(subjects, search).await?.into_iter().flatten() {
-            let WindowLookup { robot_index, mut lookup, retained_end, is_forked } = found;
-            if let Some(end) = retained_end {
-                self.add_retained(&mut lookup, end).await?;
+        while !subjects.is_empty() {
+            let (context, mut seal_reads) = (context.clone(), Vec::new());
+            let look_up =
+                move |index: &StreamIndex<'_>, subject: &Subject| match look_up_stream(index, &context, subject) {
+                    Ok(outcome) => Ok(outcome),
+                    Err(LookupInterrupt::MissingSeal(sequence)) => {
+                        Ok(Outcome::MissingSeal(subject.clone().into(), sequence))
+                    }
+                    Err(LookupInterrupt::Index(interrupt)) => Err(interrupt),
+                };
+            for outcome in self.store.search_streams(subjects, look_up).await? {
+                match outcome {
+                    Outcome::Irrelevant => {}
+                    Outcome::MissingSeal(subject, sequence) => seal_reads.push(self.add_seal(*subject, sequence)),
+                    Outcome::Found { robot_index, mut lookup, retained_end, is_forked } => {
+                        if let Some(search) = lookup.search.as_mut().filter(|search| search.presence.is_none()) {
+                            if let Some(end) = retained_end {
+                                self.add_retained(&lookup.stream, search, end).await?;
+                            }
+                            if is_forked {
+                                self.add_fork(&lookup.stream, search).await?;
+                            }
+                            entry_count += search.needed.get_count() - search.skippable.sequences.get_count();
+                        }
+                        reply[robot_index].push(lookup);
+                    }
+                }
             }
-            if is_forked {
-                self.add_fork(&mut lookup).await?;
-            }
-            entry_count += if lookup.presence.is_none() {
-                lookup.needed.get_count() - lookup.skippable.sequences.get_count()
-            } else {
-                0
-            };
-            reply[robot_index].push(lookup);
+            subjects = futures::stream::iter(seal_reads).buffered(MAX_CONCURRENT_SEAL_READS).try_collect().await?;
         }
-        check_entry_count(entry_count, &scope)?;
+        check_entry_count(entry_count, scope)?;
         Ok(reply)
+    }
+
+    /// Returns `subject` with the seal at `sequence`, or with a need of entries if there is no such seal.
+    async fn add_seal(&self, mut subject: Subject, sequence: u64) -> Result<(StreamKey, Subject), ServiceError> {
+        match self.fetch_seal(subject.status.key, sequence).await? {
+            Some(seal) => subject.fetched_seals.push(seal),
+            None => subject.robot.need = Need::Window { accepts_seals: false },
+        }
+        Ok((subject.status.key, subject))
     }
 
     /// Adds the records at which the stream forks. They show the fork before its finding has reached
     /// the registry, and keep later entries of different branches from being taken for one chain.
-    async fn add_fork(&self, lookup: &mut StreamLookup) -> Result<(), ServiceError> {
-        if let Some(fork) = self.store.find_fork(&lookup.stream).await? {
+    async fn add_fork(&self, stream: &StreamKey, search: &mut StreamSearch) -> Result<(), ServiceError> {
+        if let Some(fork) = self.store.find_fork(stream).await? {
             for record in [fork.held, fork.inserted] {
                 let SequenceRange { first, last } = record.get_summary().range.sequences;
-                lookup.needed.insert(SequenceRange::new(first, if record.is_tombstone() { first } else { last }));
+                search.needed.insert(SequenceRange::new(first, if record.is_tombstone() { first } else { last }));
             }
         }
         Ok(())
@@ -116,8 +155,13 @@ impl Service {
     }
 
     /// Adds the records before `end` that hold the latest retained entry of some type and source.
-    async fn add_retained(&self, lookup: &mut StreamLookup, mut end: u64) -> Result<(), ServiceError> {
-        let (stream, mut ranges, mut seen_types) = (&lookup.stream, Vec::new(), BTreeSet::new());
+    async fn add_retained(
+        &self,
+        stream: &StreamKey,
+        search: &mut StreamSearch,
+        mut end: u64,
+    ) -> Result<(), ServiceError> {
+        let (mut ranges, mut seen_types) = (Vec::new(), BTreeSet::new());
         while end > 0 && ranges.len() <= MAX_RETAINED_RECORDS {
             let known_types = seen_types.clone();
             let has_new_type =
@@ -134,13 +178,13 @@ impl Service {
                 ranges.extend((seen_types.len() > seen_count).then_some(record.range.sequences));
             }
         }
-        lookup.last_omitted_retained = ranges.get(MAX_RETAINED_RECORDS).map(|range| range.last);
+        search.last_omitted_retained = ranges.get(MAX_RETAINED_RECORDS).map(|range| range.last);
         ranges.truncate(MAX_RETAINED_RECORDS);
         let anchors = self.store.search_streams(vec![(*stream, ranges.clone())], |index, ranges| {
             index.find_anchors(SequenceSet::from(ranges.clone()).get_ranges())
         });
         ranges.extend(anchors.await?.into_iter().flatten());
-        ranges.into_iter().for_each(|range| lookup.needed.insert(range));
+        ranges.into_iter().for_each(|range| search.needed.insert(range));
         Ok(())
     }
 }
@@ -149,7 +193,7 @@ fn look_up_entries(
     index: &StreamIndex<'_>,
     status: &StreamStatus,
     need: &ChainNeed,
-) -> Result<StreamLookup, SearchInterrupt> {
+) -> Result<StreamSearch, SearchInterrupt> {
     let held: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
     let mut needed = need.sequences.intersect(&held);
     let mut extra_ranges = index.find_anchors(needed.get_ranges())?;
@@ -159,24 +203,7 @@ fn look_up_entries(
         extra_ranges.extend(head.map(|head| SequenceRange::new(head.range.sequences.last, head.range.sequences.last)));
     }
     extra_ranges.into_iter().for_each(|range| needed.insert(range));
-    Ok(StreamLookup { needed, ..look_up_ranges(status) })
-}
-
-/// Returns an index lookup that needs nothing.
-fn look_up_ranges(status: &StreamStatus) -> StreamLookup {
-    StreamLookup {
-        stream: status.key,
-        ranges: status.ranges.clone(),
-        needed: SequenceSet::default(),
-        has_loss: false,
-        undated: SequenceSet::default(),
-        last_omitted_retained: None,
-        skippable: SkippedEntries::default(),
-        payload_bytes: 0,
-        has_subjects: false,
-        presence: None,
-        spans_window: false,
-    }
+    Ok(StreamSearch { needed, ..StreamSearch::default() })
 }
 
 fn check_entry_count(entry_count: u64, scope: &Scope) -> Result<(), ServiceError> {
@@ -200,22 +227,74 @@ fn contradicts_service(summaries: &[&Summary], window: Window, policy: &ClockPol
     })
 }
 
-/// Returns what `subject` needs of the window, or nothing for a bystander that does not concern the result.
+fn look_up_stream(
+    index: &StreamIndex<'_>,
+    context: &LookupContext,
+    subject: &Subject,
+) -> Result<Outcome, LookupInterrupt> {
+    let (Subject { robot_index, robot, status, .. }, LookupContext { scope, caches, attached_bytes }) =
+        (subject, context);
+    let found = match &robot.need {
+        Need::Entries(chains) => {
+            let need = chains.iter().find(|need| need.chain == status.key.chain);
+            need.map(|need| look_up_entries(index, status, need)).transpose()?.map(|search| (Some(search), None))
+        }
+        Need::Ranges => Some((None, None)),
+        _ if subject.is_delegated && is_settled(index, status, scope)? => Some((None, None)),
+        _ => look_up_window(index, scope, caches, subject)?.map(|(search, retained_end)| (Some(search), retained_end)),
+    };
+    let Some((mut search, retained_end)) = found else {
+        return Ok(Outcome::Irrelevant);
+    };
+    if let Some(search) = search.as_mut().filter(|_| robot.lookup_node.is_some() && !subject.is_delegated)
+        && (matches!(robot.need, Need::Entries(_)) || !search.skippable.sequences.is_empty())
+        && attached_bytes.load(Ordering::Relaxed) < MAX_ATTACHED_BYTES
+    {
+        let selection = search.needed.subtract(&search.skippable.sequences);
+        let entry_bytes = ENTRY_BYTES + search.payload_bytes / search.needed.get_count().max(1);
+        let byte_count = selection.get_count() * entry_bytes + selection.get_ranges().len() as u64 * MIN_RECORD_BYTES;
+        if byte_count <= MAX_ATTACHED_STREAM_BYTES
+            && let Some(records) = index.read_local_records(&selection, MAX_ATTACHED_STREAM_BYTES as usize)?
+        {
+            search.records = concatenate_records(&records);
+            attached_bytes.fetch_add(search.records.len(), Ordering::Relaxed);
+        }
+    }
+    let recent_heads = index.list_recent_heads(RECENT_HEAD_COUNT);
+    let head = if recent_heads.is_empty() { None } else { find_head(index, status)? };
+    let lookup = StreamLookup {
+        stream: status.key,
+        ranges: status.ranges.clone(),
+        recent_heads,
+        head_received_at: head.map(|head| head.received_at),
+        search: search.map(Box::new),
+    };
+    Ok(Outcome::Found { robot_index: *robot_index, lookup, retained_end, is_forked: status.is_forked })
+}
+
+fn find_head(index: &StreamIndex<'_>, status: &StreamStatus) -> Result<Option<BlockSummary>, SearchInterrupt> {
+    let sequence = status.ranges.last().map_or(0, |range| range.sequences.last);
+    index.find_last_block(SequenceRange::new(sequence, sequence), |_| true)
+}
+
+/// Returns whether the search of another replica very probably finds all that this one would: the stream has no fork,
+/// hole or declared loss, and goes on past the window unless that search [`StreamSearch::accepts_tail`].
+fn is_settled(index: &StreamIndex<'_>, status: &StreamStatus, scope: &Scope) -> Result<bool, SearchInterrupt> {
+    let is_past_window = |time: TimeInterval| time.earliest > scope.window.to.saturating_add(SETTLED_MARGIN_NS);
+    Ok(status.ranges.len() == 1
+        && !status.is_forked
+        && (!scope.types.is_empty()
+            || find_head(index, status)?.and_then(|it| it.time_estimate).is_some_and(is_past_window))
+        && index.find_last_block(SequenceRange::ALL, cbb_format::loss::is_declared)?.is_none())
+}
+
+/// Returns what `subject` needs of the window, unless it does not concern the result, and the `retained_end` of its [`Outcome`].
 fn look_up_window(
     index: &StreamIndex<'_>,
     scope: &Scope,
     caches: &[OverlapCache],
-    subject: &Subject,
-) -> Result<Option<WindowLookup>, SearchInterrupt> {
-    if subject.is_delegated && index.find_last_block(SequenceRange::ALL, cbb_format::loss::is_declared)?.is_none() {
-        let lookup = look_up_ranges(&subject.status);
-        return Ok(Some(WindowLookup {
-            robot_index: subject.robot_index,
-            lookup,
-            retained_end: None,
-            is_forked: false,
-        }));
-    }
+    Subject { robot: subject, status, fetched_seals, .. }: &Subject,
+) -> Result<Option<(StreamSearch, Option<u64>)>, LookupInterrupt> {
     let concerns_result = |summary: &Summary| {
         summary.flags.intersects(SummaryFlags::UNMERGED)
             || (!summary.subjects.is_empty()
@@ -240,7 +319,6 @@ fn look_up_window(
     if matches!(subject.need, Need::OutOfService) && !contradicts_service(&summaries, scope.window, &policy) {
         return Ok(None);
     }
-    let status = &subject.status;
     let losses = match subject.need {
         Need::Window { .. } | Need::OutOfService => find_losses(index, &summaries[narrowed.bracketed.clone()])?,
         _ => Vec::new(),
@@ -261,10 +339,20 @@ fn look_up_window(
         regions: &regions,
         neighbours: poses.describe_neighbours(),
         min_attested_entries: scope.min_attested_entries,
+        needs_proof: scope.needs_proofs,
     };
-    let presence = accepts_seals.then(|| planner.plan_presence()).flatten();
+    let search = StreamSearch {
+        spans_window: narrowed.is_regular,
+        accepts_tail: !scope.types.is_empty(),
+        ..StreamSearch::default()
+    };
+    if accepts_seals && let Some(proof) = PresenceProof::find(index, &planner, &subject.revocations, fetched_seals)? {
+        let seals = proof.iter_seals().map(|seal| SequenceRange::new(seal.body.sequence, seal.body.sequence));
+        let needed = run.iter().map(|summary| summary.range.sequences).chain(seals).collect();
+        return Ok(Some((StreamSearch { needed, is_absence: true, presence: Some(proof), ..search }, None)));
+    }
     let is_proven_window = matches!(subject.need, Need::ProvenWindow);
-    let is_read = presence.is_none() && !is_proven_window;
+    let is_read = !is_proven_window;
     let refined = is_read.then(|| narrow_to_records(index, &blocks, &narrowed, scope.window, &policy)).flatten();
     let (parts, narrowest) = match &refined {
         Some((records, refined)) => (Vec::from_iter(records), refined),
@@ -277,7 +365,7 @@ fn look_up_window(
     };
     let needs_window = matches!(subject.need, Need::Window { .. } | Need::OutOfService);
     let mut undated = SequenceSet::default();
-    if needs_window && presence.is_none() && needed.get_count() > scope.max_undated_entries {
+    if needs_window && needed.get_count() > scope.max_undated_entries {
         undated = list_undated_entries(&summaries, &narrowed, scope.window, &policy).intersect(&needed);
         undated = Some(undated).filter(|it| it.get_count() > scope.max_undated_entries).unwrap_or_default();
         needed = needed.subtract(&undated);
@@ -290,8 +378,7 @@ fn look_up_window(
             None => filter.find_skippable_in_blocks(index, &blocks, &narrowed),
         };
     }
-    let is_outside = presence.as_ref().is_some_and(|plan| plan.is_outside());
-    let (pose_ranges, pose_entries) = poses.list_ranges(&parts, narrowest.bracketed.clone(), is_read, is_outside);
+    let (pose_ranges, pose_entries) = poses.list_ranges(&parts, narrowest.bracketed.clone(), is_read);
     pose_ranges
         .into_iter()
         .chain(index.find_anchors(pose_entries.get_ranges())?)
@@ -305,29 +392,18 @@ fn look_up_window(
         summary.payload_bytes / sequences.get_count() * needed_parts.map(|part| part.get_count()).sum::<u64>()
     };
     let payload_bytes = summaries.iter().map(estimate_payload_bytes).sum();
-    let lookup = StreamLookup {
-        stream: status.key,
-        ranges: status.ranges.clone(),
+    let search = StreamSearch {
         payload_bytes,
         has_loss,
         has_subjects: summaries[narrowed.overlapping.clone()].iter().any(|summary| !summary.subjects.is_empty()),
-        presence,
         needed,
-        spans_window: narrowed.is_regular && undated.is_empty(),
+        spans_window: search.spans_window && undated.is_empty(),
         undated,
-        last_omitted_retained: None,
         skippable,
+        ..search
     };
     let has_retained = |summary: &Summary| !summary.retained_types.is_empty();
-    // A robot that was elsewhere is not selected, so its retained entries are not listed.
-    let needs_retained = needs_window
-        && !is_outside
-        && start > 0
-        && index.find_last_block(SequenceRange::new(0, start - 1), has_retained)?.is_some();
-    Ok(Some(WindowLookup {
-        robot_index: subject.robot_index,
-        lookup,
-        retained_end: needs_retained.then_some(start),
-        is_forked: status.is_forked,
-    }))
+    let needs_retained =
+        needs_window && start > 0 && index.find_last_block(SequenceRange::new(0, start - 1), has_retained)?.is_some();
+    Ok(Some((search, needs_retained.then_some(start))))
 }

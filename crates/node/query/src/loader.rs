@@ -32,8 +32,8 @@ const MAX_CONCURRENT_BATCHES: usize = 4;
 const DECODE_OPTIONS: DecodeOptions = DecodeOptions { keep_payloads: false, verify_seals: false };
 /// An incomplete robot that was elsewhere is read if it has fewer entries, and then proves its own holes.
 const MIN_ATTESTED_ENTRIES: u64 = 500;
-/// Robots that need no records are decoded in jobs of this many.
-const ROBOTS_PER_EMPTY_JOB: usize = 256;
+/// Robots that need no call to a replica are decoded together, until they and their records are this many.
+const SHARED_JOB_ITEMS: usize = 256;
 
 /// Plans, each with what is already loaded of its robot.
 type Job = Vec<(RobotPlan, Option<DecodedRobot>)>;
@@ -66,7 +66,7 @@ pub(crate) struct Loader<'a> {
     pub(crate) streams: Streams,
     pub(crate) omissions: BTreeMap<RobotId, Omissions>,
     /// The findings that this node has reported and the registry does not have yet.
-    pending_findings: Vec<Finding>,
+    pub(crate) pending_findings: Vec<Finding>,
 }
 
 impl<'a> Loader<'a> {
@@ -201,22 +201,21 @@ impl<'a> Loader<'a> {
 
     /// Moves the loaded robots that `plans` add to into the jobs.
     fn create_jobs(&mut self, plans: Vec<RobotPlan>) -> Vec<Job> {
-        let (mut jobs, mut empty_job) = (Vec::new(), Vec::new());
+        let (mut jobs, mut shared_job, mut item_count) = (Vec::new(), Vec::new(), 0);
         for plan in plans {
-            if let Some(proof) = plan.presence.as_ref().filter(|proof| !proof.holes.is_empty()) {
-                Arc::make_mut(&mut self.header).attested_holes.insert(plan.robot.name.clone(), proof.holes.clone());
-            }
-            let (is_empty, loaded) = (plan.portions.is_empty(), self.robots.remove(&plan.robot.id));
-            if !is_empty {
+            let loaded = self.robots.remove(&plan.robot.id);
+            if !plan.is_self_contained() {
                 jobs.push(vec![(plan, loaded)]);
                 continue;
             }
-            empty_job.push((plan, loaded));
-            if empty_job.len() == ROBOTS_PER_EMPTY_JOB {
-                jobs.push(std::mem::take(&mut empty_job));
+            item_count += 1 + plan.records.len();
+            shared_job.push((plan, loaded));
+            if item_count >= SHARED_JOB_ITEMS {
+                jobs.push(std::mem::take(&mut shared_job));
+                item_count = 0;
             }
         }
-        jobs.extend((!empty_job.is_empty()).then_some(empty_job));
+        jobs.extend((!shared_job.is_empty()).then_some(shared_job));
         jobs
     }
 

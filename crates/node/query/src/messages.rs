@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use cbb_causality::{Area, Circle, ClockPolicy, PresencePlan, Window, ZoneMap};
+use bytes::Bytes;
+use cbb_causality::{Area, Circle, ClockPolicy, Window, ZoneMap};
 use cbb_evidence::SkippedEntries;
 use cbb_format::{ChainId, ChainRange, Hash, NameHash, NodeId, RobotId, SequenceSet, ShardId, StreamKey};
 use cbb_protocol::{Rpc, TrafficClass};
@@ -86,7 +87,7 @@ impl Scope {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Need {
     /// The window with its brackets, anchors and retained entries. If `accepts_seals`, seals may
-    /// replace it when the robot was elsewhere or silent.
+    /// replace it when the robot was elsewhere.
     Window { accepts_seals: bool },
     /// The window of a robot that was not in service then, if its entries contradict that.
     OutOfService,
@@ -96,6 +97,8 @@ pub(crate) enum Need {
     Bystander,
     /// These entries, with the time anchors around them.
     Entries(Vec<ChainNeed>),
+    /// Only the ranges.
+    Ranges,
 }
 
 /// Some entries of one chain.
@@ -115,7 +118,8 @@ pub(crate) struct RobotNeed {
     /// When it last came from another site before the window, or `i64::MIN`.
     pub(crate) moved_at: i64,
     pub(crate) need: Need,
-    /// If set, every other replica states only its ranges, unless it knows of a fork or a loss.
+    pub(crate) revocations: Revocations,
+    /// The replica that attaches records. Every other one leaves a window to it, unless it expects to hold more of that.
     pub(crate) lookup_node: Option<NodeId>,
 }
 
@@ -129,10 +133,25 @@ pub(crate) struct IndexLookup {
 /// One replica's view of one stream.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StreamLookup {
-    /// Whether the replica holds one unbroken run from before the window to after it.
-    pub(crate) spans_window: bool,
     pub(crate) stream: StreamKey,
     pub(crate) ranges: Vec<ChainRange>,
+    /// Entries of `ranges` at which those of a lagging replica can end.
+    pub(crate) recent_heads: Vec<(u64, Hash)>,
+    /// The receipt of the last entry, if there are `recent_heads`.
+    pub(crate) head_received_at: Option<i64>,
+    /// `None` if the replica left that to another.
+    pub(crate) search: Option<Box<StreamSearch>>,
+}
+
+/// What one replica's index says that a query needs of one stream.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StreamSearch {
+    /// Whether the replica holds one unbroken run from before the window to after it.
+    pub(crate) spans_window: bool,
+    /// Whether the few entries that another replica holds past this one's head can be read without a search.
+    pub(crate) accepts_tail: bool,
+    /// Records of `needed`, if they are few and the replica is the robot's `lookup_node`.
+    pub(crate) records: Bytes,
     pub(crate) needed: SequenceSet,
     /// The entries that can be in the window, and that exceed [`Scope::max_undated_entries`].
     pub(crate) undated: SequenceSet,
@@ -146,8 +165,10 @@ pub(crate) struct StreamLookup {
     pub(crate) has_loss: bool,
     /// Whether an entry of the window has subjects.
     pub(crate) has_subjects: bool,
-    /// The seals that can replace `needed`, because the robot contributes no event to the result.
-    pub(crate) presence: Option<PresencePlan>,
+    /// Whether the search found `presence`. `needed` then has only the entries that this stands for.
+    pub(crate) is_absence: bool,
+    /// Shows that the robot was elsewhere.
+    pub(crate) presence: Option<Box<PresenceProof>>,
 }
 
 impl QuorumRead for IndexLookup {
@@ -192,20 +213,6 @@ impl Rpc for ContainsEntries {
     const METHOD: &'static str = "query.contains_entries";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Response = Result<Vec<bool>, String>;
-}
-
-/// Asks for the seals that an index lookup proposed, each with its robot's enrolment time and revocations.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReadPresence {
-    pub(crate) scope: Scope,
-    pub(crate) streams: Vec<(StreamKey, i64, Revocations, PresencePlan)>,
-}
-
-impl Rpc for ReadPresence {
-    const METHOD: &'static str = "query.read_presence";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
-    /// `None` where the seals turn out to prove nothing.
-    type Response = Result<Vec<Option<Box<PresenceProof>>>, String>;
 }
 
 /// Asks for one page of the records that overlap `sequences`. They come as the attachment.

@@ -2,20 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::{QUORUM_SIZE, ReplicaSet, Robot, Shard};
 use cbb_evidence::{DefectRecord, FindingRecord, Interval, Reason, RobotEvidence, RobotRecord, SkippedEntries};
-use cbb_format::{ChainId, FindingKind, NodeId, SequenceSet, StreamClass, StreamKey};
+use cbb_format::{ChainId, FindingKind, NodeId, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 
 use crate::QueryError;
-use crate::messages::{
-    ContainsEntries, IndexLookup, Need, ReadPresence, RobotNeed, Scope, ShardResponse, StreamLookup,
-};
+use crate::messages::{ContainsEntries, IndexLookup, Need, RobotNeed, Scope, ShardResponse};
 use crate::presence::PresenceProof;
-use crate::reconcile::{Portion, list_branch_checks};
+use crate::reconcile::Portion;
 use crate::revocation::Revocations;
 use crate::session::{QuorumReplies, Session, list_replica_sets};
 use crate::type_filter::skip_records;
@@ -26,8 +25,6 @@ const BRANCH_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The timeout of the index lookup of a third replica. Past it, the query saves what only one replica was seen to hold.
 const SPARE_LOOKUP_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_CONCURRENT_REPAIRS: usize = 32;
-/// With this many robots in a shard, dividing an area's index lookup between two replicas saves more than its second round costs.
-const MIN_DIVIDED_ROBOTS: usize = 32;
 
 type Streams = BTreeMap<StreamKey, StreamViews>;
 
@@ -36,6 +33,8 @@ type Streams = BTreeMap<StreamKey, StreamViews>;
 pub(crate) struct RobotPlan {
     pub(crate) robot: Arc<Robot>,
     pub(crate) portions: Vec<(StreamKey, Portion)>,
+    /// Records that came with the index lookup, and so need no read.
+    pub(crate) records: Vec<StoredRecord>,
     pub(crate) presence: Option<Box<PresenceProof>>,
     pub(crate) is_available: bool,
     pub(crate) payload_bytes: u64,
@@ -64,14 +63,14 @@ impl Omissions {
     }
 
     fn add_lookup(&mut self, chain: ChainId, views: &StreamViews) {
-        let undated: SequenceSet = views.iter_lookups().flat_map(|view| view.undated.get_ranges()).copied().collect();
+        let undated: SequenceSet = views.iter_searches().flat_map(|view| view.undated.get_ranges()).copied().collect();
         self.undated.extend(undated.get_ranges().iter().map(|range| DefectRecord {
             chain,
             reason: Reason::TimeUnknown,
             first_sequence: range.first,
             last_sequence: range.last,
         }));
-        let last_retained = views.iter_lookups().filter_map(|view| view.last_omitted_retained).max();
+        let last_retained = views.iter_searches().filter_map(|view| view.last_omitted_retained).max();
         self.last_retained.extend(last_retained.map(|sequence| (chain, sequence)));
     }
 
@@ -102,6 +101,7 @@ impl RobotPlan {
         Self {
             robot,
             portions: Vec::new(),
+            records: Vec::new(),
             presence: None,
             is_available,
             payload_bytes: 0,
@@ -113,6 +113,32 @@ impl RobotPlan {
         }
     }
 
+    /// Creates the plan that reads what the replicas' searches of the robot's `streams` need.
+    fn from_views(
+        robot: Arc<Robot>,
+        is_available: bool,
+        streams: &[(StreamKey, &mut StreamViews)],
+        replica_sets: &[ReplicaSet],
+    ) -> Self {
+        let mut plan = Self::new(robot, is_available);
+        for (stream, views) in streams {
+            let portions = views.split(&views.get_needed_sequences(), replica_sets);
+            plan.portions.extend(portions.into_iter().map(|portion| (*stream, portion)));
+            let attached = views.iter_searches().filter(|_| views.is_same_branch).map(|search| &search.records);
+            plan.records.extend(attached.flat_map(|bytes| StoredRecord::parse_all(bytes).unwrap_or_default()));
+            // An unsealed copy of a skipped entry would be taken for another entry.
+            let has_one_class = streams.iter().filter(|(other, _)| other.chain == stream.chain).count() == 1;
+            let skippable = views.choose_skippable().filter(|_| stream.class == StreamClass::Sealed && has_one_class);
+            plan.skipped.extend(skippable.map(|skipped| (stream.chain, skipped.clone())));
+            plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
+            plan.spans_window |= views.iter_verdicts().any(|search| search.spans_window);
+            plan.omissions.add_lookup(stream.chain, views);
+            plan.has_subjects |= views.iter_searches().any(|search| search.has_subjects);
+            plan.payload_bytes += views.iter_searches().map(|search| search.payload_bytes).max().unwrap_or(0);
+        }
+        plan
+    }
+
     /// Adds the entries of a later plan for the same robot.
     pub(crate) fn extend(&mut self, later: Self) {
         self.portions.extend(later.portions);
@@ -120,6 +146,20 @@ impl RobotPlan {
         self.omissions.last_retained.extend(later.omissions.last_retained);
         self.is_available &= later.is_available;
         self.payload_bytes += later.payload_bytes;
+    }
+
+    /// Returns those of [`Self::records`] that overlap `sequences` of `stream`, and the sequences that they lack.
+    pub(crate) fn find_records(&self, stream: &StreamKey, sequences: &SequenceSet) -> (Vec<StoredRecord>, SequenceSet) {
+        let is_needed = |it: &Summary| it.stream == *stream && sequences.overlaps(it.range.sequences);
+        let records = Vec::from_iter(self.records.iter().filter(|record| is_needed(record.get_summary())).cloned());
+        let remainder =
+            sequences.subtract(&records.iter().map(|record| record.get_summary().range.sequences).collect());
+        (records, remainder)
+    }
+
+    /// Returns whether loading the plan calls no replica.
+    pub(crate) fn is_self_contained(&self) -> bool {
+        self.portions.iter().all(|(stream, it)| it.is_saved && self.find_records(stream, &it.sequences).1.is_empty())
     }
 
     pub(crate) fn count_entries(&self) -> u64 {
@@ -130,17 +170,18 @@ impl RobotPlan {
 fn create_lookup(scope: &Scope, needs: &[(Arc<Robot>, Need)]) -> IndexLookup {
     let describe = |(robot, need): &(Arc<Robot>, Need)| {
         let mut moves = robot.site_history.iter().skip(1).map(|site_interval| site_interval.since);
-        let moved_at = moves.rfind(|&time| time <= scope.window.from).unwrap_or(i64::MIN);
-        RobotNeed { robot: robot.id, enrolled_at: robot.enrolled_at, moved_at, need: need.clone(), lookup_node: None }
+        RobotNeed {
+            robot: robot.id,
+            enrolled_at: robot.enrolled_at,
+            moved_at: moves.rfind(|&time| time <= scope.window.from).unwrap_or(i64::MIN),
+            need: need.clone(),
+            revocations: Revocations::new(robot),
+            lookup_node: None,
+        }
     };
     let needs_maps = needs.iter().any(|(_, need)| matches!(need, Need::Window { .. }));
     let maps = if needs_maps { scope.maps.clone() } else { Vec::new() };
     IndexLookup { scope: Scope { maps, ..scope.clone() }, robots: needs.iter().map(describe).collect() }
-}
-
-fn retain_by_flags<T>(items: &mut Vec<T>, flags: &[bool]) {
-    let mut flags = flags.iter();
-    items.retain(|_| flags.next() == Some(&true));
 }
 
 impl Session {
@@ -175,6 +216,8 @@ impl Session {
         };
         let moved = try_join_all(Vec::from_iter(moved.into_iter().map(plan_moved)));
         let (mut plans, moved_plans) = futures::try_join!(self.plan_shards(scope, needs), moved)?;
+        let attached_bytes: usize = plans.iter().flat_map(|plan| &plan.records).map(StoredRecord::get_length).sum();
+        self.engine.stats.read_bytes.fetch_add(attached_bytes as u64, Ordering::Relaxed);
         skip_records(&self.state, &mut plans);
         plans.extend(moved_plans);
         Ok(plans)
@@ -189,111 +232,90 @@ impl Session {
         Ok(plans.into_iter().flatten().collect())
     }
 
+    /// Plans `needs`, in one round trip unless replicas lag or differ.
     async fn plan_shard(
         &self,
         scope: &Scope,
         shard: &Shard,
-        needs: Vec<(Arc<Robot>, Need)>,
+        mut needs: Vec<(Arc<Robot>, Need)>,
     ) -> Result<Vec<RobotPlan>, QueryError> {
-        let is_divided = |need: &Need| matches!(need, Need::Window { accepts_seals: true });
-        let mut nodes = shard.replicas;
-        self.engine.sort_by_preference(&mut nodes);
-        if scope.get_area().is_unrestricted() || needs.len() < MIN_DIVIDED_ROBOTS || !shard.previous.is_empty() {
-            return self.plan_robots(scope, shard, needs).await;
+        let (mut plans, replica_sets) = (Vec::with_capacity(needs.len()), list_replica_sets(shard));
+        let mut is_divided = shard.previous.is_empty();
+        while !needs.is_empty() {
+            let (mut streams, is_quorum) = self.look_up_shard(scope, shard, &needs, is_divided).await?;
+            let mut robots = Vec::from_iter(needs.iter().map(|_| Vec::new()));
+            streams.iter_mut().for_each(|(stream, views)| robots[views.robot_index].push((*stream, views)));
+            let proofs = self.take_proofs(&mut robots, &replica_sets, is_quorum).await;
+            for (((robot, need), streams), presence) in std::mem::take(&mut needs).into_iter().zip(robots).zip(proofs) {
+                let has_entries = |views: &StreamViews| views.iter_searches().any(|search| !search.is_absence);
+                if presence.is_some() {
+                    plans.push(RobotPlan { presence, ..RobotPlan::new(robot, is_quorum) });
+                } else if !streams.iter().all(|(_, views)| views.is_searched()) {
+                    needs.push((robot, need));
+                } else if !streams.iter().all(|(_, views)| has_entries(views)) {
+                    needs.push((robot, Need::Window { accepts_seals: false }));
+                } else {
+                    plans.push(RobotPlan::from_views(robot, is_quorum, &streams, &replica_sets));
+                }
+            }
+            is_divided = false;
         }
-        // Most robots were elsewhere, which one replica's index and the ranges of a quorum show.
-        let (divided, mut others): (Vec<_>, Vec<_>) = needs.into_iter().partition(|(_, need)| is_divided(need));
-        let mut lookup = create_lookup(scope, &divided);
-        for (need, &node) in lookup.robots.iter_mut().zip(nodes[..QUORUM_SIZE].iter().cycle()) {
-            need.lookup_node = Some(node);
-        }
-        let mut quorum = self.read_quorum(shard, lookup.clone()).await?;
-        let has_presence = Vec::from_iter((0..divided.len()).map(|index| {
-            quorum.replies.iter().flat_map(|(_, robots)| &robots[index]).any(|view| view.presence.is_some())
-        }));
-        let mut robots = Vec::new();
-        for ((robot, need), &has_presence) in divided.into_iter().zip(&has_presence) {
-            if has_presence { robots.push(robot) } else { others.push((robot, need)) }
-        }
-        retain_by_flags(&mut lookup.robots, &has_presence);
-        quorum.replies.iter_mut().for_each(|(_, robots)| retain_by_flags(robots, &has_presence));
-        let absent = async {
-            let mut plans = self.reconcile_lookups(shard, lookup, quorum, robots).await;
-            let unproven = plans.extract_if(.., |plan| plan.presence.is_none());
-            let needs = unproven.map(|plan| (plan.robot, Need::Window { accepts_seals: true })).collect();
-            plans.extend(self.plan_robots(scope, shard, needs).await?);
-            Ok(plans)
-        };
-        let (mut plans, other_plans) = futures::try_join!(absent, self.plan_robots(scope, shard, others))?;
-        plans.extend(other_plans);
         Ok(plans)
     }
 
-    /// Plans `needs` from a full index lookup by each replica of a quorum.
-    async fn plan_robots(
+    /// Returns the replicas' views of the streams of `needs`, and whether a quorum answered. With
+    /// `is_divided`, each of two replicas searches half of the windows, and the other confirms by its ranges.
+    async fn look_up_shard(
         &self,
         scope: &Scope,
         shard: &Shard,
-        needs: Vec<(Arc<Robot>, Need)>,
-    ) -> Result<Vec<RobotPlan>, QueryError> {
-        if needs.is_empty() {
-            return Ok(Vec::new());
-        }
-        let lookup = create_lookup(scope, &needs);
-        let quorum = self.read_quorum(shard, lookup.clone()).await?;
-        Ok(self.reconcile_lookups(shard, lookup, quorum, needs.into_iter().map(|(robot, _)| robot).collect()).await)
-    }
+        needs: &[(Arc<Robot>, Need)],
+        is_divided: bool,
+    ) -> Result<(Streams, bool), QueryError> {
+        let (mut lookup, mut nodes) = (create_lookup(scope, needs), shard.replicas);
+        self.engine.sort_by_preference(&mut nodes);
+        let divided = lookup
+            .robots
+            .iter_mut()
+            .filter(|it| is_divided && matches!(it.need, Need::Window { .. } | Need::Entries(_)));
+        divided.zip(nodes[..QUORUM_SIZE].iter().cycle()).for_each(|(robot, &node)| robot.lookup_node = Some(node));
 
-    /// Turns the replies of `quorum` to `lookup` into a plan for each of its `robots`.
-    async fn reconcile_lookups(
-        &self,
-        shard: &Shard,
-        lookup: IndexLookup,
-        quorum: QuorumReplies<Vec<Vec<StreamLookup>>>,
-        robots: Vec<Arc<Robot>>,
-    ) -> Vec<RobotPlan> {
-        let scope = &lookup.scope.clone();
-        let is_spare = |node: &NodeId| {
-            quorum.replies.iter().all(|(sender, _)| sender != node) && self.engine.control.is_node_live(*node)
-        };
-        let spare_node = shard.replicas.into_iter().find(is_spare);
-        let mut streams = group_by_stream(quorum.replies);
-        if let Some(node) = spare_node {
-            self.look_up_spare_replica(shard, node, lookup, &mut streams).await;
-        }
-        self.compare_branches(&mut streams).await;
+        // What only one replica of the quorum holds is usually on the third too, and then needs no saving.
+        let relevant = needs.iter().filter(|(_, need)| !matches!(need, Need::Bystander));
+        let ranges = create_lookup(scope, &Vec::from_iter(relevant.map(|(robot, _)| (robot.clone(), Need::Ranges))));
+        let (spare_node, request) = (nodes[QUORUM_SIZE], self.address_shard(shard, ranges));
+        let spare_reply =
+            (self.engine.control.is_node_live(spare_node) && !request.read.robots.is_empty()).then(|| {
+                self.spawn(async move |session| {
+                    session.engine.mesh.call(spare_node, &request, SPARE_LOOKUP_TIMEOUT).await
+                })
+            });
 
-        let mut plans: Vec<_> = robots.into_iter().map(|robot| RobotPlan::new(robot, quorum.is_quorum)).collect();
-        let replica_sets = list_replica_sets(shard);
-        self.read_presence(scope, &streams, &replica_sets, &mut plans).await;
-        for (stream, views) in &streams {
-            let plan = &mut plans[views.robot_index];
-            if plan.presence.is_none() {
-                let portions = views.split(&views.get_needed_sequences(), &replica_sets);
-                plan.portions.extend(portions.into_iter().map(|portion| (*stream, portion)));
-                // An unsealed copy of a skipped entry would be taken for another entry.
-                let has_one_class =
-                    || streams.range(stream..).nth(1).is_none_or(|(next, _)| next.chain != stream.chain);
-                let skippable =
-                    views.choose_skippable().filter(|_| stream.class == StreamClass::Sealed && has_one_class());
-                plan.skipped.extend(skippable.map(|skipped| (stream.chain, skipped.clone())));
-                plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
-                plan.spans_window |= views.iter_lookups().any(|view| view.spans_window);
-                plan.omissions.add_lookup(stream.chain, views);
-                plan.has_subjects |= views.iter_lookups().any(|view| view.has_subjects);
-                plan.payload_bytes += views.iter_lookups().map(|view| view.payload_bytes).max().unwrap_or(0);
+        let QuorumReplies { replies, is_quorum } = self.read_quorum(shard, lookup).await?;
+        let spare_reply = spare_reply.filter(|_| replies.iter().all(|(node, _)| *node != spare_node));
+        let (mut streams, mut are_all_current) = (group_by_stream(replies), false);
+        if let Some(reply) = spare_reply.filter(|_| streams.values().any(StreamViews::has_needed_difference))
+            && let Ok(ShardResponse::Answered { reply, is_up_to_date }) = reply.await
+        {
+            are_all_current = is_quorum && is_up_to_date && shard.previous.is_empty();
+            for lookup in reply.into_iter().flatten() {
+                let views = streams.get_mut(&lookup.stream).filter(|views| views.has_needed_difference());
+                views.into_iter().zip([lookup]).for_each(|(views, lookup)| views.add_spare_view(spare_node, lookup));
             }
         }
-        plans
+        self.compare_branches(&mut streams).await;
+        if are_all_current {
+            let now = self.engine.platform.clock.get_wall_time();
+            streams.values_mut().for_each(|views| views.omit_entries_in_flight(now));
+        }
+        Ok((streams, is_quorum))
     }
 
     /// Sets `is_same_branch` of the streams on which all replicas agree.
     async fn compare_branches(&self, streams: &mut Streams) {
         let mut requests: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
         for (stream, views) in streams.iter_mut() {
-            let checks = list_branch_checks(&views.list_holdings());
-            views.is_same_branch = checks.is_some();
-            for check in checks.into_iter().flatten() {
+            for check in views.compare_branches() {
                 requests.entry(check.node).or_default().push((*stream, check.sequence, check.hash));
             }
         }
@@ -310,56 +332,32 @@ impl Session {
         }
     }
 
-    /// Adds the views of a replica outside the quorum to the streams of which only a part of the
-    /// quorum holds something needed. That is usually on the other replica too, and needs no saving.
-    async fn look_up_spare_replica(&self, shard: &Shard, node: NodeId, mut lookup: IndexLookup, streams: &mut Streams) {
-        let differing = streams.values().filter(|views| views.has_needed_difference());
-        lookup.robots = differing.map(|views| lookup.robots[views.robot_index].clone()).collect();
-        lookup.robots.dedup_by_key(|need| need.robot);
-        if !lookup.robots.is_empty()
-            && let Ok(ShardResponse::Answered { reply, .. }) =
-                self.engine.mesh.call(node, &self.address_shard(shard, lookup), SPARE_LOOKUP_TIMEOUT).await
-        {
-            for lookup in reply.into_iter().flatten() {
-                streams.entry(lookup.stream).and_modify(|views| views.add_spare_view(node, lookup));
+    /// Returns the proof of each of `robots` that has one stream and needs no entry of it. It
+    /// first saves the entries that the proof stands for, and returns none if that fails.
+    async fn take_proofs(
+        &self,
+        robots: &mut [Vec<(StreamKey, &mut StreamViews)>],
+        replica_sets: &[ReplicaSet],
+        is_quorum: bool,
+    ) -> Vec<Option<Box<PresenceProof>>> {
+        let (mut proofs, mut repairs) = (Vec::from_iter(robots.iter().map(|_| None)), Vec::new());
+        for (index, streams) in robots.iter_mut().enumerate() {
+            if let [(stream, views)] = &mut streams[..]
+                && views.is_searched()
+                && let Some((proof, unsaved)) = views.take_presence(replica_sets)
+            {
+                let stream = *stream;
+                if unsaved.is_empty() {
+                    proofs[index] = Some(proof);
+                } else if is_quorum {
+                    repairs.push(async move { self.save_portions(stream, &unsaved).await.then_some((index, proof)) });
+                }
             }
         }
-    }
-
-    /// Gives presence seals to the robots that have one stream and need no entry of it. A robot
-    /// whose seals cannot be read, or stand for entries that cannot be saved, is read in full.
-    async fn read_presence(
-        &self,
-        scope: &Scope,
-        streams: &Streams,
-        replica_sets: &[ReplicaSet],
-        plans: &mut [RobotPlan],
-    ) {
-        let mut stream_counts = vec![0; plans.len()];
-        streams.values().for_each(|views| stream_counts[views.robot_index] += 1);
-        let candidates = streams.iter().filter(|(_, views)| stream_counts[views.robot_index] == 1);
-        let candidates = candidates
-            .filter_map(|(stream, views)| Some((*stream, views.robot_index, views.choose_presence(replica_sets)?)));
-        let (mut saved, mut unsaved): (Vec<_>, Vec<_>) =
-            candidates.partition(|(.., it)| it.unsaved_portions.is_empty());
-        unsaved.retain(|(_, robot_index, _)| plans[*robot_index].is_available);
-        let repairs = unsaved.iter().map(|(stream, _, choice)| self.save_portions(*stream, &choice.unsaved_portions));
-        let repairs = futures::stream::iter(Vec::from_iter(repairs)).buffered(MAX_CONCURRENT_REPAIRS);
-        let saved_count = repairs.take_while(|&is_saved| std::future::ready(is_saved)).count().await;
-        saved.extend(unsaved.into_iter().take(saved_count));
-
-        let mut requests: BTreeMap<Vec<NodeId>, (Vec<usize>, Vec<_>)> = BTreeMap::new();
-        for (stream, robot_index, choice) in saved {
-            let (robot, request) = (&plans[robot_index].robot, requests.entry(choice.holders).or_default());
-            request.extend([(robot_index, (stream, robot.enrolled_at, Revocations::new(robot), choice.plan.clone()))]);
+        let mut repairs = futures::stream::iter(repairs).buffered(MAX_CONCURRENT_REPAIRS);
+        while let Some(Some((index, proof))) = repairs.next().await {
+            proofs[index] = Some(proof);
         }
-        let reads = requests.into_iter().map(|(mut nodes, (robot_indexes, streams))| async move {
-            self.engine.sort_by_preference(&mut nodes);
-            let proofs = self.call_any_node(&nodes, &ReadPresence { scope: scope.clone(), streams }).await;
-            robot_indexes.into_iter().zip(proofs.unwrap_or_default())
-        });
-        for (robot_index, proof) in join_all(reads).await.into_iter().flatten() {
-            plans[robot_index].presence = proof;
-        }
+        proofs
     }
 }

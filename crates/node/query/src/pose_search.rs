@@ -81,13 +81,12 @@ impl<'a> PoseSearch<'a> {
     /// Returns what to read beside the `bracketed` ones of `parts`, which are the blocks or their records,
     /// and those of the ranges that are of another boot and need its anchors.
     ///
-    /// With `splits_blocks`, those are single records. With `is_outside`, no later pose can change the verdict.
+    /// With `splits_blocks`, those are single records.
     pub(crate) fn list_ranges(
         &self,
         parts: &[&Summary],
         bracketed: Range<usize>,
         splits_blocks: bool,
-        is_outside: bool,
     ) -> (Vec<SequenceRange>, SequenceSet) {
         let run = &parts[bracketed.clone()];
         let (Some(span), Some(first), Some(last)) = (self.span, run.first(), run.last()) else {
@@ -104,7 +103,7 @@ impl<'a> PoseSearch<'a> {
         };
         let previous = find_previous(&self.previous_pose, &|it| self.has_pose(it));
         let (mut subject, mut next) = (None, None);
-        if !self.regions.is_empty() && !is_outside {
+        if !self.regions.is_empty() {
             subject = find_previous(&self.previous_subject, &|it| self.has_subject(it));
             let later = parts[bracketed.end..].iter().take_while(is_in_span).map(|&it| it.clone());
             next = later.chain(self.next_pose.iter().flat_map(split)).find(|it| it.bounds.is_some());

@@ -8,9 +8,9 @@ use cbb_format::{
     DecodedSegment, Entry, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags,
 };
 use cbb_platform::WorkClass;
-use cbb_storage::StreamStatus;
+use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -23,6 +23,10 @@ use crate::window_search::find_proven_range;
 /// After this long a replica replies with what it has found and where to continue.
 pub(crate) const SCAN_DURATION: Duration = Duration::from_secs(2);
 pub(crate) const MAX_CONCURRENT_STREAMS: usize = 12;
+/// The streams that one round of a scan advances, each until it has read about [`ROUND_BYTES`] or visited [`ROUND_BLOCKS`].
+const ROUND_STREAMS: usize = 64;
+const ROUND_BYTES: usize = 64 << 10;
+const ROUND_BLOCKS: usize = 64;
 
 /// An entry that matches, with an estimate of its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -131,7 +135,8 @@ pub(crate) struct StreamFilter {
 /// The records of one block whose summaries allow a match.
 pub(crate) struct Candidates {
     filter: StreamFilter,
-    records: Vec<StoredRecord>,
+    /// `None` until they are read, if they are not on the local disk.
+    records: Option<Vec<StoredRecord>>,
     block: Summary,
     /// The bounds of the block's first and last entry.
     times: [Interval; 2],
@@ -146,51 +151,81 @@ impl QuorumRead for Scan {
     }
 }
 
-/// What the scans of all streams of one request share.
-struct ScanContext {
-    window: Window,
-    clock_error_bound_ns: i64,
-    filter: Arc<EventFilter>,
-    best: Mutex<BestMatches>,
-    deadline: Instant,
-}
+/// The candidates of some blocks of a stream, and what is left of its sequences after those.
+type Progress = (Vec<Candidates>, Option<SequenceRange>);
 
 impl Service {
     pub(crate) async fn scan(&self, request: Scan) -> Result<(Vec<Match>, Vec<StreamScan>), ServiceError> {
-        let Scan { window, clock_error_bound_ns, filter, best, robots } = request;
-        let context = ScanContext {
-            window,
-            clock_error_bound_ns,
-            filter: Arc::new(filter),
-            best: Mutex::new(best),
-            deadline: Instant::now() + SCAN_DURATION,
-        };
-        let mut scans = Vec::new();
+        let Scan { window, clock_error_bound_ns, filter, mut best, robots } = request;
+        let (filter, deadline, mut scans) = (Arc::new(filter), Instant::now() + SCAN_DURATION, Vec::new());
         for robot in &robots {
-            let streams = self.store.list_streams(robot.robot).into_iter();
-            scans.extend(streams.map(|status| self.scan_stream(&context, robot, status)));
+            for status in self.store.list_streams(robot.robot) {
+                let policy = ClockPolicy::new(clock_error_bound_ns, robot.enrolled_at);
+                let filter = StreamFilter {
+                    stream: status.key,
+                    is_forked: status.is_forked,
+                    filter: filter.clone(),
+                    window,
+                    policy,
+                };
+                scans.push(self.start_scan(filter, robot, status));
+            }
         }
-        let streams = futures::stream::iter(scans).buffered(MAX_CONCURRENT_STREAMS).try_collect().await?;
-        Ok((context.best.into_inner().matches, streams))
+        let mut scans: Vec<_> = futures::stream::iter(scans).buffered(MAX_CONCURRENT_STREAMS).try_collect().await?;
+        while best.limit > 0 && Instant::now() < deadline {
+            let unfinished = scans.iter_mut().filter_map(|(filter, scan): &mut (StreamFilter, StreamScan)| {
+                Some(((filter.clone(), scan.remainder?), &mut scan.remainder))
+            });
+            let (requests, remainders): (Vec<_>, Vec<_>) = unfinished.take(ROUND_STREAMS).unzip();
+            if requests.is_empty() {
+                break;
+            }
+            let mut blocks = Vec::new();
+            let progress = self.read_next_blocks(requests, best.narrow(window), best.is_newest_first).await?;
+            for ((candidates, rest), remainder) in progress.into_iter().zip(remainders) {
+                blocks.extend(candidates);
+                *remainder = rest;
+            }
+            best.add(self.find_matches(blocks).await?);
+        }
+        Ok((best.matches, scans.into_iter().map(|(_, scan)| scan).collect()))
     }
 
-    async fn scan_stream(
+    /// Decodes `blocks`, in jobs of about [`ROUND_BYTES`].
+    async fn find_matches(&self, blocks: Vec<Candidates>) -> Result<Vec<Match>, ServiceError> {
+        let (mut blocks, mut jobs) = (blocks.into_iter().peekable(), Vec::new());
+        while blocks.peek().is_some() {
+            let (mut batch, mut byte_count) = (Vec::new(), 0);
+            while let Some(candidates) = blocks.next_if(|_| byte_count < ROUND_BYTES) {
+                byte_count += candidates.count_bytes();
+                batch.push(candidates);
+            }
+            jobs.push(self.platform.run_blocking(WorkClass::Query, move || {
+                let mut matches = Vec::new();
+                for candidates in batch {
+                    let StreamFilter { stream, window, is_forked, .. } = candidates.filter;
+                    candidates.visit_matches(|entry, interval| {
+                        let (time, sequence) = (find_midpoint(interval, window), entry.header.sequence);
+                        matches.push(Match { time, stream, sequence, is_forked });
+                    })?;
+                }
+                Ok::<_, ServiceError>(matches)
+            }));
+        }
+        Ok(try_join_all(jobs).await?.concat())
+    }
+
+    /// Returns what the index says of the stream of `stream_filter`, with all that is left to scan.
+    async fn start_scan(
         &self,
-        context: &ScanContext,
+        stream_filter: StreamFilter,
         robot: &ScannedRobot,
         status: StreamStatus,
-    ) -> Result<StreamScan, ServiceError> {
-        let (stream, policy) = (status.key, ClockPolicy::new(context.clock_error_bound_ns, robot.enrolled_at));
-        let proven_range = find_proven_range(&self.store, &status, context.window).await?;
+    ) -> Result<(StreamFilter, StreamScan), ServiceError> {
+        let StreamFilter { stream, filter, window, policy, .. } = stream_filter.clone();
+        let proven_range = find_proven_range(&self.store, &status, window).await?;
         let earlier_remainder = robot.remainders.iter().find(|(key, _)| *key == stream);
-        let mut remainder = earlier_remainder.map_or(proven_range, |(_, remainder)| *remainder);
-        let (filter, window) = (context.filter.clone(), context.window);
-        let stream_filter =
-            StreamFilter { stream, is_forked: status.is_forked, filter: filter.clone(), window, policy };
-        let needs_matches = context.best.lock().limit > 0;
-        while let Some(sequences) = remainder.filter(|_| needs_matches && Instant::now() < context.deadline) {
-            remainder = self.scan_next_block(context, &stream_filter, sequences).await?;
-        }
+        let remainder = earlier_remainder.map_or(proven_range, |(_, remainder)| *remainder);
         let head = status.ranges.iter().map(|range| range.sequences.last).max().unwrap_or(0);
         let is_held = |needed: SequenceRange| {
             let ends = [needed.first.saturating_sub(1), needed.last.min(head)];
@@ -209,15 +244,18 @@ impl Service {
             has_overflow = self.store.find_first_block(&stream, range, is_overflow).await?.is_some();
         }
         let mut is_sealed_past = proven_range.is_some_and(|range| range.last <= head);
-        if !is_sealed_past
-            && let Some(block) = self.store.find_last_block(&stream, SequenceRange::ALL, |_| true).await?
-        {
-            is_sealed_past = self.estimate_block_times(&stream, &block, &policy).await?[1].is_after(context.window);
+        if !is_sealed_past {
+            let is_head_after =
+                move |index: &StreamIndex<'_>| match index.find_last_block(SequenceRange::ALL, |_| true)? {
+                    Some(block) => Ok(estimate_block_times(index, &block, &policy)?[1].is_after(window)),
+                    None => Ok(false),
+                };
+            is_sealed_past = self.store.search_stream(&stream, is_head_after).await?;
         }
         if is_sealed_past && let Some(range) = proven_range {
             is_sealed_past = !robot.revocations.has_defect(&self.store, &stream, range).await?;
         }
-        Ok(StreamScan {
+        let scan = StreamScan {
             // A robot that sends expired entries again has a second branch, and no fork.
             is_forked: status.is_forked && self.store.find_fork(&stream).await?.is_some(),
             has_expiry,
@@ -227,104 +265,97 @@ impl Service {
             remainder,
             is_unbroken: proven_range.is_none_or(is_held),
             is_sealed_past,
-        })
-    }
-
-    /// Scans the next block of `sequences` that can match, and returns what is left after it.
-    async fn scan_next_block(
-        &self,
-        context: &ScanContext,
-        filter: &StreamFilter,
-        sequences: SequenceRange,
-    ) -> Result<Option<SequenceRange>, ServiceError> {
-        let (narrowed, is_newest_first) = {
-            let best = context.best.lock();
-            (best.narrow(filter.window), best.is_newest_first)
         };
-        let (candidates, rest) = self.read_next_block(filter, sequences, narrowed, is_newest_first).await?;
-        if let Some(candidates) = candidates {
-            let (stream, window, is_forked) = (filter.stream, filter.window, filter.is_forked);
-            let find = move || {
-                let mut matches = Vec::new();
-                candidates.visit_matches(|entry, interval| {
-                    matches.push(Match {
-                        time: find_midpoint(interval, window),
-                        stream,
-                        sequence: entry.header.sequence,
-                        is_forked,
-                    });
-                })?;
-                Ok::<_, ServiceError>(matches)
-            };
-            let matches = self.platform.run_blocking(WorkClass::Query, find).await?;
-            if !matches.is_empty() {
-                context.best.lock().add(matches);
-            }
-        }
-        Ok(rest)
+        Ok((stream_filter, scan))
     }
 
-    /// Finds the next block of `sequences` that can match. Returns its records if it can overlap
-    /// `window`, and what is left after it.
-    pub(crate) async fn read_next_block(
+    /// For each stream of `requests`, reads the next blocks of its sequences that can have a match in `window`.
+    pub(crate) async fn read_next_blocks(
         &self,
-        filter: &StreamFilter,
-        sequences: SequenceRange,
+        requests: Vec<(StreamFilter, SequenceRange)>,
         window: Window,
         is_newest_first: bool,
-    ) -> Result<(Option<Candidates>, Option<SequenceRange>), ServiceError> {
-        tokio::task::consume_budget().await;
-        let (stream, conditions) = (&filter.stream, filter.filter.clone());
-        let can_match =
-            move |summary: &Summary| summary.received_at >= window.from && conditions.can_match_block(summary);
-        let block = if is_newest_first {
-            self.store.find_last_block(stream, sequences, can_match).await?
-        } else {
-            self.store.find_first_block(stream, sequences, can_match).await?
+    ) -> Result<Vec<Progress>, ServiceError> {
+        let requests = requests.into_iter().map(|request| (request.0.stream, request)).collect();
+        let find = move |index: &StreamIndex<'_>, (filter, sequences): &(StreamFilter, SequenceRange)| {
+            find_candidates(index, filter, *sequences, window, is_newest_first)
+        };
+        let mut progress = self.store.search_streams(requests, find).await?;
+        let unread = progress.iter_mut().flat_map(|(blocks, _)| blocks).filter(|block| block.records.is_none());
+        let reads = Vec::from_iter(unread.map(|Candidates { filter, records, block, .. }| async move {
+            let mut page = self.store.read_records(&filter.stream, block.range.sequences, usize::MAX).await?;
+            page.records.retain(|record| filter.filter.can_match_block(record.get_summary()));
+            *records = Some(page.records);
+            Ok::<_, ServiceError>(())
+        }));
+        futures::stream::iter(reads).buffer_unordered(MAX_CONCURRENT_STREAMS).try_collect::<()>().await?;
+        Ok(progress)
+    }
+}
+
+fn find_candidates(
+    index: &StreamIndex<'_>,
+    filter: &StreamFilter,
+    sequences: SequenceRange,
+    window: Window,
+    is_newest_first: bool,
+) -> Result<Progress, SearchInterrupt> {
+    let can_match = |summary: &Summary| summary.received_at >= window.from && filter.filter.can_match_block(summary);
+    let (mut blocks, mut rest, mut byte_count) = (Vec::new(), Some(sequences), 0);
+    for _ in 0..ROUND_BLOCKS {
+        let Some(sequences) = rest.take_if(|_| byte_count < ROUND_BYTES) else {
+            break;
+        };
+        let block = match is_newest_first {
+            true => index.find_last_block(sequences, can_match)?,
+            false => index.find_first_block(sequences, can_match)?,
         };
         let Some(block) = block else {
-            return Ok((None, None));
+            break;
         };
-        let SequenceRange { first, last } = block.range.sequences;
-        let times @ [first_time, last_time] = self.estimate_block_times(stream, &block, &filter.policy).await?;
+        let times @ [first_time, last_time] = estimate_block_times(index, &block, &filter.policy)?;
         let is_past_window = if is_newest_first { last_time.is_before(window) } else { first_time.is_after(window) };
         // The sequences of a forked stream are not in order of time, and a read returns every branch.
         if is_past_window && !filter.is_forked {
-            return Ok((None, None));
+            break;
         }
-        let mut candidates = None;
         if Interval::new(first_time.earliest, last_time.latest).overlaps(window) || filter.is_forked {
-            let mut records = self.store.read_records(stream, block.range.sequences, usize::MAX).await?.records;
-            records.retain(|record| !record.is_tombstone() && filter.filter.can_match_block(record.get_summary()));
-            candidates = Some(Candidates { filter: filter.clone(), records, block, times });
+            let summaries = if filter.is_forked { None } else { index.split_block(&block) };
+            let read = |summaries: Vec<Summary>| {
+                let matching = summaries.iter().filter(|summary| filter.filter.can_match_block(summary));
+                index.read_local_records(&matching.map(|summary| summary.range.sequences).collect(), usize::MAX)
+            };
+            let records = summaries.map(read).transpose()?.flatten();
+            let candidates = Candidates { filter: filter.clone(), records, block: Summary::clone(&block), times };
+            byte_count += candidates.count_bytes();
+            blocks.push(candidates);
         }
-        let rest = if is_newest_first {
-            first.checked_sub(1).map(|end| SequenceRange::new(0, end))
-        } else {
-            Some(SequenceRange::new(last + 1, u64::MAX))
-        };
-        Ok((candidates, rest.and_then(|rest| rest.intersect(&sequences))))
-    }
-
-    /// Returns the bounds of the first and the last entry of `block`, from the anchors around it.
-    async fn estimate_block_times(
-        &self,
-        stream: &StreamKey,
-        block: &Summary,
-        policy: &ClockPolicy,
-    ) -> Result<[Interval; 2], ServiceError> {
         let SequenceRange { first, last } = block.range.sequences;
-        let (mut before, mut after) = (None, None);
-        if block.anchors.is_empty() || block.first.boot != block.last.boot {
-            before = self.store.find_last_anchor_block(stream, SequenceRange::new(0, first)).await?;
-            before.take_if(|before| before.range.sequences.last >= first);
-            after =
-                self.store.find_first_anchor_block(stream, SequenceRange::new(last + 1, u64::MAX), i64::MIN).await?;
-            after.take_if(|after| after.range.sequences.first <= last);
-        }
-        let times = estimate_summary_times(before.iter().chain([block]).chain(&after), policy);
-        Ok(times[usize::from(before.is_some())])
+        let beyond = match is_newest_first {
+            true => first.checked_sub(1).map(|end| SequenceRange::new(0, end)),
+            false => Some(SequenceRange::new(last + 1, u64::MAX)),
+        };
+        rest = beyond.and_then(|beyond| beyond.intersect(&sequences));
     }
+    Ok((blocks, rest))
+}
+
+/// Returns the bounds of the first and the last entry of `block`, from the anchors around it.
+fn estimate_block_times(
+    index: &StreamIndex<'_>,
+    block: &Summary,
+    policy: &ClockPolicy,
+) -> Result<[Interval; 2], SearchInterrupt> {
+    let (sequences, mut neighbours) = (block.range.sequences, [None, None]);
+    if block.anchors.is_empty() || block.first.boot != block.last.boot {
+        let outside = SequenceRange::new(sequences.first.saturating_sub(1), sequences.last + 1);
+        for (neighbour, anchor) in neighbours.iter_mut().zip(index.find_adjacent_anchors(outside)?) {
+            let found = anchor.map(|it| index.find_first_block(SequenceRange::new(it, it), |_| true)).transpose()?;
+            *neighbour = found.flatten().filter(|it| it.range.sequences.intersect(&sequences).is_none());
+        }
+    }
+    let [before, after] = neighbours.each_ref().map(Option::as_deref);
+    Ok(estimate_summary_times(before.into_iter().chain([block]).chain(after), policy)[usize::from(before.is_some())])
 }
 
 /// Returns the middle of the part of `interval` that is in `window`.
@@ -333,11 +364,16 @@ pub(crate) fn find_midpoint(interval: Interval, window: Window) -> i64 {
 }
 
 impl Candidates {
+    /// Returns the size of the records, or [`ROUND_BYTES`] if they are unread.
+    fn count_bytes(&self) -> usize {
+        self.records.as_ref().map_or(ROUND_BYTES, |records| records.iter().map(StoredRecord::get_length).sum())
+    }
+
     /// Calls `visit` with each match and its bounds, record by record. It decompresses payloads
     /// only for a condition on them.
     pub(crate) fn visit_matches(self, mut visit: impl FnMut(&Entry<'_>, Interval)) -> Result<(), ServiceError> {
         let (StreamFilter { filter, window, .. }, mut decoded) = (&self.filter, DecodedSegment::default());
-        for record in &self.records {
+        for record in self.records.iter().flatten().filter(|record| !record.is_tombstone()) {
             let segment = Segment::parse(record.segment.clone())?;
             if filter.needs_payload() {
                 decoded.decode_unverified(&segment)?

@@ -15,6 +15,7 @@ use cbb_protocol::{Rpc, TrafficClass};
 use cbb_transparency::RangeRequest;
 use futures::future::{RemoteHandle, join_all};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout_at;
 
 use crate::QueryError;
 use crate::alignment::{ProofSource, group_leaves};
@@ -76,7 +77,16 @@ impl SealProofs {
             if ranges.is_empty() {
                 return Self::default();
             }
-            let mut proofs = log.request_proofs(request.clone()).await;
+            // A seal that the trees do not supply in time is read from its segment.
+            let logged_seals = timeout_at(
+                log.get_deadline(Duration::ZERO),
+                log.transparency.list_leaf_seals(&ranges, request.window_end_ns),
+            );
+            let (mut proofs, logged_seals) = futures::join!(log.request_proofs(request.clone()), logged_seals);
+            let mut seals: BTreeMap<RobotId, Vec<Seal>> = BTreeMap::new();
+            for (robot, seal) in logged_seals.into_iter().flatten().flatten() {
+                seals.entry(robot).or_default().push(seal);
+            }
             let mut prompt_seals = BTreeMap::new();
             if !session.state.transparency.settings.witnesses.is_empty() {
                 prompt_seals = read_prompt_seals(&session, &log, &proofs, window_end).await;
@@ -93,12 +103,17 @@ impl SealProofs {
                     .iter()
                     .filter(|it| (it.first_sequence..=it.last_sequence).contains(&sequence));
                 let end = covering.map(|leaf| leaf.last_sequence).min().filter(|&end| end > sequence)?;
-                Some((session.state.robots.get(range.robot)?.clone(), end))
+                Some((range.robot, end))
             };
-            let requests = Vec::from_iter(ranges.iter().filter_map(find_leaf_end));
+            let mut requests = Vec::from_iter(ranges.iter().filter_map(find_leaf_end));
             let robots =
-                BTreeSet::from_iter(requests.iter().map(|(robot, _)| robot.id).chain(prompt_seals.keys().copied()));
-            let mut seals = read_seals(&session, requests).await;
+                BTreeSet::from_iter(requests.iter().map(|(robot, _)| *robot).chain(prompt_seals.keys().copied()));
+            requests.retain(|(robot, end)| !seals.get(robot).into_iter().flatten().any(|it| it.body.sequence == *end));
+            let requests =
+                requests.into_iter().filter_map(|(id, end)| Some((session.state.robots.get(id)?.clone(), end)));
+            for (robot, stored_seals) in read_seals(&session, requests.collect()).await {
+                seals.entry(robot).or_default().extend(stored_seals);
+            }
             let take = |id| {
                 let (leaves, leaf_end_seals) =
                     (leaves.remove(&id).unwrap_or_default(), seals.remove(&id).unwrap_or_default());
@@ -145,7 +160,6 @@ impl SealProofs {
         let (session, mut needs, mut chains) = (loader.session, Vec::new(), BTreeSet::new());
         for robot in robots.iter().filter_map(|id| session.state.robots.get(*id)) {
             loader.robots.get_mut(&robot.id).map(|it| it.discard_presence_seals(&loader.header)).transpose()?;
-            Arc::make_mut(&mut loader.header).attested_holes.remove(&robot.name);
             chains.extend(robot.chains.iter().map(|chain| chain.id.0));
             needs.push((robot.clone(), Need::Window { accepts_seals: false }));
         }

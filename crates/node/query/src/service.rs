@@ -15,8 +15,7 @@ use tokio::sync::Semaphore;
 
 use crate::count_service::CountMatches;
 use crate::messages::{
-    ContainsEntries, FindNames, IndexLookup, NameField, QuorumRead, ReadPresence, ReadRecords, ShardRequest,
-    ShardResponse,
+    ContainsEntries, FindNames, IndexLookup, NameField, QuorumRead, ReadRecords, ShardRequest, ShardResponse,
 };
 use crate::parts::EncodeSection;
 use crate::path_search::ReadEdges;
@@ -103,7 +102,6 @@ impl Service {
         service.register_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
         service.register_read(mesh, |service, read: CountMatches| async move { service.count_matches(read).await });
         service.register_read(mesh, |service, read: ContainsEntries| async move { service.check_entries(read).await });
-        service.register_read(mesh, |service, read: ReadPresence| async move { service.read_presence(read).await });
         service
             .register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });
         service.register_read(mesh, |service, read: PlanStream| async move { service.plan_stream(read).await });
@@ -215,11 +213,13 @@ impl Service {
         let RecordPage { records, next_sequence } =
             self.store.read_selected_records(&request.stream, request.sequences, PAGE_BYTES).await?;
         let length = records.iter().map(StoredRecord::get_length).sum();
-        let concatenate = move || {
-            let mut page = Vec::with_capacity(length);
-            records.iter().flat_map(StoredRecord::get_parts).for_each(|part| page.extend_from_slice(part));
-            Bytes::from(page)
-        };
-        Ok((next_sequence, process_page(&self.platform, length, concatenate).await))
+        Ok((next_sequence, process_page(&self.platform, length, move || concatenate_records(&records)).await))
     }
+}
+
+/// Returns the bytes that [`StoredRecord::parse_all`] reads.
+pub(crate) fn concatenate_records(records: &[StoredRecord]) -> Bytes {
+    let mut page = Vec::with_capacity(records.iter().map(StoredRecord::get_length).sum());
+    records.iter().flat_map(StoredRecord::get_parts).for_each(|part| page.extend_from_slice(part));
+    page.into()
 }

@@ -2,13 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use cbb_causality::PresencePlan;
 use cbb_control_state::ReplicaSet;
 use cbb_evidence::SkippedEntries;
-use cbb_format::{NodeId, SequenceRange, SequenceSet, StreamKey};
+use cbb_format::{NANOSECONDS_PER_SECOND, NodeId, SequenceRange, SequenceSet, StreamKey};
 
-use crate::messages::StreamLookup;
-use crate::reconcile::{Holding, Portion, split_by_holders};
+use crate::messages::{StreamLookup, StreamSearch};
+use crate::presence::PresenceProof;
+use crate::reconcile::{BranchCheck, Holding, Portion, list_branch_checks, split_by_holders};
+
+/// An entry that only one replica holds this long after its receipt is no longer being replicated.
+const IN_FLIGHT_NS: u64 = NANOSECONDS_PER_SECOND as u64;
+/// The most entries that are read as [`StreamSearch::accepts_tail`] permits.
+const MAX_TAIL_ENTRIES: u64 = 4096;
 
 /// The replicas' views of one stream.
 pub(crate) struct StreamViews {
@@ -18,15 +23,8 @@ pub(crate) struct StreamViews {
     /// The number of leading `views` that are from the quorum. They hold everything that was
     /// acknowledged before the query, so later views only add holders.
     quorum_count: usize,
-}
-
-/// The seals that stand for a stream.
-pub(crate) struct PresenceChoice<'a> {
-    pub(crate) plan: &'a PresencePlan,
-    /// The replicas that hold every entry on which `plan` depends.
-    pub(crate) holders: Vec<NodeId>,
-    /// Those of the entries that no quorum was seen to hold.
-    pub(crate) unsaved_portions: Vec<Portion>,
+    /// The result of [`Self::omit_entries_in_flight`].
+    in_flight: Option<SequenceRange>,
 }
 
 /// Groups the `replies` of a quorum, each of which has the streams of the same robots.
@@ -40,6 +38,7 @@ pub(crate) fn group_by_stream(replies: Vec<(NodeId, Vec<Vec<StreamLookup>>)>) ->
                     is_same_branch: false,
                     views: Vec::with_capacity(2),
                     quorum_count: 0,
+                    in_flight: None,
                 };
                 let views = streams.entry(lookup.stream).or_insert_with(create);
                 views.views.push((node, lookup));
@@ -54,22 +53,87 @@ fn get_held_sequences(lookup: &StreamLookup) -> SequenceSet {
     lookup.ranges.iter().map(|range| range.sequences).collect()
 }
 
+fn get_head(lookup: &StreamLookup) -> u64 {
+    lookup.ranges.iter().map(|range| range.sequences.last).max().unwrap_or(0)
+}
+
+/// Returns whether the search of `lookup` would have needed the entries after its head.
+fn needs_tail(lookup: &StreamLookup) -> bool {
+    lookup.search.as_ref().is_some_and(|search| !search.spans_window && search.needed.contains(get_head(lookup)))
+}
+
 impl StreamViews {
     pub(crate) fn add_spare_view(&mut self, node: NodeId, lookup: StreamLookup) {
         self.views.push((node, lookup));
     }
 
-    /// Returns the index lookups of the quorum.
-    pub(crate) fn iter_lookups(&self) -> impl Iterator<Item = &StreamLookup> {
+    fn iter_lookups(&self) -> impl Iterator<Item = &StreamLookup> + Clone {
         self.views[..self.quorum_count].iter().map(|(_, lookup)| lookup)
     }
 
-    pub(crate) fn list_holdings(&self) -> Vec<Holding<'_>> {
+    /// Returns the searches of the quorum.
+    pub(crate) fn iter_searches(&self) -> impl Iterator<Item = &StreamSearch> + Clone {
+        self.iter_lookups().filter_map(|view| view.search.as_deref())
+    }
+
+    /// Returns those searches whose verdicts rest on no omitted entry.
+    pub(crate) fn iter_verdicts(&self) -> impl Iterator<Item = &StreamSearch> {
+        self.iter_searches().filter(|search| !self.in_flight.is_some_and(|it| search.needed.overlaps(it)))
+    }
+
+    fn list_holdings(&self) -> Vec<Holding<'_>> {
         self.views.iter().map(|(node, view)| Holding { node: *node, ranges: &view.ranges }).collect()
     }
 
+    /// Sets `is_same_branch` as far as the replies show it, and returns the checks that must still confirm that.
+    pub(crate) fn compare_branches(&mut self) -> Vec<BranchCheck> {
+        let checks = list_branch_checks(&self.list_holdings());
+        self.is_same_branch = checks.is_some();
+        let is_confirmed = |check: &BranchCheck| {
+            let mut views = self.views.iter().filter(|(node, _)| *node == check.node);
+            views.any(|(_, view)| view.recent_heads.contains(&(check.sequence, check.hash)))
+        };
+        checks.into_iter().flatten().filter(|check| !is_confirmed(check)).collect()
+    }
+
+    /// Leaves out the newest entries if only one replica has them yet, at time `now`. The caller knows that all three
+    /// replicas are up to date, so no such entry was acknowledged before the query. Saving it would cost a quorum write.
+    pub(crate) fn omit_entries_in_flight(&mut self, now: i64) {
+        let mut views = Vec::from_iter(self.views.iter().map(|(_, view)| view));
+        views.sort_by_key(|view| get_head(view));
+        if let [_, second, first] = views[..]
+            && self.is_same_branch
+            && get_head(second) < get_head(first)
+            && first.head_received_at.is_some_and(|time| time.abs_diff(now) < IN_FLIGHT_NS)
+        {
+            self.in_flight = Some(SequenceRange::new(get_head(second) + 1, u64::MAX));
+        }
+    }
+
+    /// Returns whether the searches have seen all that the other replicas of the quorum hold for the window.
+    pub(crate) fn is_searched(&self) -> bool {
+        let includes = |searched: &StreamLookup, search: &StreamSearch, other: &StreamLookup| {
+            let (head, mut unseen) = (get_head(searched), get_held_sequences(other));
+            let tail = SequenceRange::new(head + 1, u64::MAX);
+            if !needs_tail(searched) || (search.accepts_tail && get_head(other) <= head + MAX_TAIL_ENTRIES) {
+                unseen.remove(tail);
+            }
+            self.is_same_branch && unseen.subtract(&get_held_sequences(searched)).is_empty()
+        };
+        self.iter_lookups().filter(|view| view.search.is_none()).all(|other| {
+            self.iter_lookups().any(|view| view.search.as_ref().is_some_and(|search| includes(view, search, other)))
+        })
+    }
+
     pub(crate) fn get_needed_sequences(&self) -> SequenceSet {
-        self.iter_lookups().flat_map(|view| view.needed.get_ranges()).copied().collect()
+        let mut needed: SequenceSet = self.iter_searches().flat_map(|it| it.needed.get_ranges()).copied().collect();
+        for searched in self.iter_lookups().filter(|view| needs_tail(view)) {
+            let unsearched = self.iter_lookups().filter(|view| view.search.is_none());
+            let last = unsearched.map(get_head).max().filter(|&last| last > get_head(searched));
+            last.into_iter().for_each(|last| needed.insert(SequenceRange::new(get_head(searched) + 1, last)));
+        }
+        self.in_flight.into_iter().for_each(|range| needed.remove(range));
+        needed
     }
 
     /// Returns the entries that every replica of the quorum holds, if they are on one branch.
@@ -80,12 +144,12 @@ impl StreamViews {
 
     /// Whether one replica's verdict holds for all. One that lags can lack the entry that declares a loss.
     fn can_use_one_view(&self) -> bool {
-        self.is_same_branch && !self.iter_lookups().any(|view| view.has_loss)
+        self.is_same_branch && !self.iter_searches().any(|search| search.has_loss)
     }
 
     /// Returns the most entries that one replica can skip. Each replica's choice depends on the entries that it keeps.
     pub(crate) fn choose_skippable(&self) -> Option<&SkippedEntries> {
-        let sets = self.iter_lookups().filter(|_| self.can_use_one_view()).map(|view| &view.skippable);
+        let sets = self.iter_verdicts().filter(|_| self.can_use_one_view()).map(|search| &search.skippable);
         sets.filter(|set| !set.sequences.is_empty()).max_by_key(|set| set.sequences.get_count())
     }
 
@@ -101,87 +165,118 @@ impl StreamViews {
         split_by_holders(needed, &self.list_holdings(), self.is_same_branch, replica_sets)
     }
 
-    /// Returns the plan with the fewest unsaved entries, of those that report nothing as missing which
-    /// the quorum holds. Replicas choose different seals when their blocks differ, and each choice is a proof.
-    pub(crate) fn choose_presence(&self, replica_sets: &[ReplicaSet]) -> Option<PresenceChoice<'_>> {
-        let is_usable = self.can_use_one_view();
-        let choices = self.views.iter().filter(|_| is_usable).filter_map(|(_, view)| {
-            let plan = view.presence.as_ref()?;
-            let mut held = self.iter_lookups().flat_map(|other| &other.ranges);
-            if held.any(|range| plan.missing.overlaps(range.sequences)) {
-                return None;
-            }
-            let mut sequences = view.needed.clone();
-            plan.sequences.iter().chain(&plan.reference).for_each(|&it| sequences.insert(SequenceRange::new(it, it)));
-            let mut portions = self.split(&sequences, replica_sets);
-            let mut holders = portions.first()?.holders.clone();
-            holders.retain(|node| portions.iter().all(|portion| portion.holders.contains(node)));
-            portions.retain(|portion| !portion.is_saved);
-            Some(PresenceChoice { plan, holders, unsaved_portions: portions })
-        });
-        let count_unsaved = |choice: &PresenceChoice<'_>| -> u64 {
-            choice.unsaved_portions.iter().map(|portion| portion.sequences.get_count()).sum()
+    /// Takes the proof with the fewest unsaved entries, of those that report nothing as missing which the quorum
+    /// holds, and returns it with those entries. Replicas choose different seals when their blocks differ.
+    pub(crate) fn take_presence(&mut self, replica_sets: &[ReplicaSet]) -> Option<(Box<PresenceProof>, Vec<Portion>)> {
+        let is_held = |missing: SequenceRange| {
+            let mut held =
+                self.iter_lookups().flat_map(|view| &view.ranges).filter_map(|it| it.sequences.intersect(&missing));
+            held.any(|range| self.in_flight.is_none_or(|in_flight| range.first < in_flight.first))
         };
-        choices.clone().find(|choice| choice.unsaved_portions.is_empty()).or_else(|| choices.min_by_key(count_unsaved))
+        let choices =
+            self.iter_lookups().enumerate().filter(|_| self.can_use_one_view()).filter_map(|(index, view)| {
+                let search = view.search.as_ref()?;
+                let mut holes = search.presence.as_ref()?.record.holes.iter();
+                (!holes.any(|hole| hole.get_sequences().is_some_and(is_held))).then_some(())?;
+                let mut portions = self.split(&search.needed, replica_sets);
+                portions.retain(|portion| !portion.is_saved);
+                Some((index, portions))
+            });
+        let count_entries = |portions: &[Portion]| portions.iter().map(|it| it.sequences.get_count()).sum::<u64>();
+        let (index, unsaved_portions) = choices.min_by_key(|(_, portions)| count_entries(portions))?;
+        Some((self.views[index].1.search.as_mut()?.presence.take()?, unsaved_portions))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use cbb_causality::{Hole, PresenceRecord};
     use cbb_storage::testing::TestChain;
 
     use super::*;
 
+    const REPLICA_SETS: &[ReplicaSet] = &[[NodeId(1), NodeId(2), NodeId(3)]];
+
     /// Returns the index lookup of a replica that holds the entries up to `head`, for a window that ends at entry 50.
     fn create_lookup(head: u64) -> StreamLookup {
-        let (chain, last) = (TestChain::generate(1, 100), head.min(50));
-        let missing = (head < 50).then_some(SequenceRange::new(head + 1, u64::MAX));
+        let chain = TestChain::generate(1, 100);
+        let holes = Vec::from_iter((head < 50).then_some(Hole { first_sequence: head + 1, ..Hole::ALL }));
+        let search = StreamSearch {
+            needed: SequenceSet::from_iter([SequenceRange::new(10, head.min(50))]),
+            spans_window: holes.is_empty(),
+            presence: Some(PresenceProof::from_record(PresenceRecord { holes, ..PresenceRecord::default() })),
+            ..StreamSearch::default()
+        };
+        let recent_heads = vec![(head - 10, chain.get_range(0, head - 10).last_hash)];
         StreamLookup {
-            undated: SequenceSet::default(),
-            last_omitted_retained: None,
-            skippable: SkippedEntries::default(),
             stream: chain.stream,
             ranges: vec![chain.get_range(0, head)],
-            needed: SequenceSet::from_iter([SequenceRange::new(10, last)]),
-            presence: Some(PresencePlan {
-                sequences: vec![last],
-                is_continuous: missing.is_none(),
-                missing: missing.into_iter().collect(),
-                ..PresencePlan::default()
-            }),
-            spans_window: missing.is_none(),
-            payload_bytes: 0,
-            has_loss: false,
-            has_subjects: false,
+            recent_heads,
+            head_received_at: Some(0),
+            search: Some(search.into()),
         }
     }
 
-    /// Returns the chosen seal, its holders and the number of unsaved entries.
-    fn choose_presence(heads: [u64; 2], spare_head: Option<u64>) -> (u64, Vec<u32>, u64) {
-        let replies = (1..).zip(heads).map(|(id, head)| (NodeId(id), vec![vec![create_lookup(head)]]));
+    fn combine_lookups(lookups: [StreamLookup; 2]) -> StreamViews {
+        let replies = (1..).zip(lookups).map(|(id, lookup)| (NodeId(id), vec![vec![lookup]]));
         let mut views = group_by_stream(replies.collect()).pop_first().unwrap().1;
+        views.compare_branches();
+        views
+    }
+
+    /// Returns the first missing entry of the chosen proof, and the number of its unsaved entries.
+    fn choose_presence(heads: [u64; 2], spare_head: Option<u64>, now: i64) -> (Option<u64>, u64) {
+        let mut views = combine_lookups(heads.map(create_lookup));
         assert_eq!(views.has_needed_difference(), heads[0].min(50) != heads[1].min(50));
         spare_head.into_iter().for_each(|head| views.add_spare_view(NodeId(3), create_lookup(head)));
-        views.is_same_branch = true;
-        let choice = views.choose_presence(&[[1, 2, 3].map(NodeId)]).unwrap();
-        let unsaved_count = choice.unsaved_portions.iter().map(|portion| portion.sequences.get_count()).sum();
-        (choice.plan.sequences[0], choice.holders.iter().map(|node| node.0).collect(), unsaved_count)
+        views.omit_entries_in_flight(now);
+        let (proof, unsaved) = views.take_presence(REPLICA_SETS).unwrap();
+        let unsaved_count = unsaved.iter().map(|portion| portion.sequences.get_count()).sum();
+        (proof.record.holes.first().map(|hole| hole.first_sequence), unsaved_count)
     }
 
     #[test]
     fn uses_no_seals_of_a_replica_that_lacks_a_declared_loss() {
-        let ahead = StreamLookup { has_loss: true, presence: None, ..create_lookup(70) };
-        let replies = vec![(NodeId(1), vec![vec![create_lookup(60)]]), (NodeId(2), vec![vec![ahead]])];
-        let mut views = group_by_stream(replies).pop_first().unwrap().1;
-        views.is_same_branch = true;
-        assert!(views.choose_presence(&[[1, 2, 3].map(NodeId)]).is_none());
+        let search = Some(StreamSearch { has_loss: true, ..StreamSearch::default() }.into());
+        let mut views = combine_lookups([create_lookup(60), StreamLookup { search, ..create_lookup(70) }]);
+        assert!(views.take_presence(REPLICA_SETS).is_none());
     }
 
     #[test]
     fn uses_the_seals_of_the_replica_that_is_ahead() {
-        assert_eq!(choose_presence([60, 70], None), (50, vec![1, 2], 0));
-        assert_eq!(choose_presence([30, 70], None), (50, vec![2], 20));
-        assert_eq!(choose_presence([30, 70], Some(70)), (50, vec![2, 3], 0));
-        assert_eq!(choose_presence([40, 30], Some(45)), (40, vec![1, 3], 0));
+        assert_eq!(choose_presence([60, 70], None, 0), (None, 0));
+        assert_eq!(choose_presence([30, 70], None, 0), (None, 20));
+        assert_eq!(choose_presence([30, 70], Some(70), 0), (None, 0));
+        assert_eq!(choose_presence([40, 30], Some(45), 0), (Some(41), 0));
+    }
+
+    #[test]
+    fn omits_what_one_of_three_replicas_holds_only_while_it_is_new() {
+        assert_eq!(choose_presence([30, 40], Some(30), 0), (Some(31), 0));
+        assert_eq!(choose_presence([30, 40], Some(30), 2 * NANOSECONDS_PER_SECOND), (Some(41), 10));
+        assert_eq!(choose_presence([30, 45], Some(40), 0), (Some(46), 5));
+    }
+
+    #[test]
+    fn compares_branches_without_a_call_if_the_lag_is_within_the_recent_heads() {
+        assert_eq!(combine_lookups([60, 70].map(create_lookup)).compare_branches(), []);
+        assert_eq!(combine_lookups([50, 70].map(create_lookup)).compare_branches().len(), 1);
+        let mut other_branch = create_lookup(60);
+        other_branch.ranges[0].last_hash = Default::default();
+        assert_eq!(combine_lookups([other_branch, create_lookup(70)]).compare_branches().len(), 1);
+    }
+
+    #[test]
+    fn one_search_suffices_unless_the_other_replica_can_hold_more_of_the_window() {
+        let is_searched =
+            |lookup| combine_lookups([lookup, StreamLookup { search: None, ..create_lookup(70) }]).is_searched();
+        assert!(is_searched(create_lookup(60)) && is_searched(create_lookup(80)));
+        assert!(!is_searched(create_lookup(40)));
+        let mut lagging = create_lookup(40);
+        lagging.search.as_mut().unwrap().accepts_tail = true;
+        let views = combine_lookups([lagging, StreamLookup { search: None, ..create_lookup(70) }]);
+        assert!(views.is_searched() && views.get_needed_sequences().covers(SequenceRange::new(10, 70)));
+        let ranges = vec![TestChain::generate(1, 100).get_range(5, 70)];
+        assert!(!is_searched(StreamLookup { ranges, ..create_lookup(70) }));
     }
 }

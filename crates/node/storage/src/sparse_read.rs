@@ -1,9 +1,12 @@
 //! Takes a few records from a block, without decoding or checking its other records.
 
+use std::ops::Range;
+
 use cbb_format::{RecordMetadata, SequenceRange, SequenceSet, StoredRecord};
 
 use crate::disk::Disk;
 use crate::index::Node;
+use crate::{SearchInterrupt, StreamIndex};
 
 /// Returns whether `selection` has at most half of the entries of `node`.
 fn is_sparse(node: &Node, selection: &SequenceSet) -> bool {
@@ -13,26 +16,28 @@ fn is_sparse(node: &Node, selection: &SequenceSet) -> bool {
         <= sequences.get_count() / 2
 }
 
-/// Returns checked copies of those `records` of `node` that overlap `selection`. Each is its metadata and its segment.
-/// Token digests give their sequences, so without those, or after any damage, the result is `None`.
-fn select_records<'a>(
+/// Returns those `records` of `node` that overlap `selection`, each with its sequences. A record is its metadata and
+/// the location of its segment. Token digests give the sequences, so without those, or after damage, the result is `None`.
+fn select_records<'a, R>(
     node: &Node,
-    records: impl Iterator<Item = [&'a [u8]; 2]>,
+    records: impl Iterator<Item = (&'a [u8], R)>,
     selection: &SequenceSet,
-) -> Option<Vec<StoredRecord>> {
+) -> Option<Vec<(SequenceRange, &'a [u8], R)>> {
     let (mut selected, mut first) = (Vec::new(), node.get_sequences().first);
-    for parts in records {
-        let entry_count = RecordMetadata::iter_unchecked(parts[0]).next()?.token_digests.len() as u64;
+    for (metadata, segment) in records {
+        let entry_count = RecordMetadata::iter_unchecked(metadata).next()?.token_digests.len() as u64;
         let sequences = SequenceRange::new(first, first + entry_count.checked_sub(1)?);
-        if selection.overlaps(sequences) {
-            let record = StoredRecord::parse(&parts.concat().into()).ok()?;
-            let summary = record.get_summary();
-            ((summary.stream, summary.range.sequences) == (node.get_summary().stream, sequences)).then_some(())?;
-            selected.push(record);
-        }
+        selected.extend(selection.overlaps(sequences).then_some((sequences, metadata, segment)));
         first += entry_count;
     }
     (first == node.get_sequences().last + 1).then_some(selected)
+}
+
+/// Returns a checked copy of the record of `node` that has `sequences`, from its metadata and its segment.
+fn copy_record(node: &Node, sequences: SequenceRange, parts: [&[u8]; 2]) -> Option<StoredRecord> {
+    let record = StoredRecord::parse(&parts.concat().into()).ok()?;
+    let summary = record.get_summary();
+    ((summary.stream, summary.range.sequences) == (node.get_summary().stream, sequences)).then_some(record)
 }
 
 /// Returns the records of `node` that overlap `selection`, if it is in memory and they are few.
@@ -40,18 +45,64 @@ pub(crate) fn select_from_memory(node: &Node, selection: &SequenceSet) -> Option
     let Node::Memory(block) = node else {
         return None;
     };
-    let records = block.records.iter().map(|record| [&*record.metadata, &*record.segment]);
-    is_sparse(node, selection).then(|| select_records(node, records, selection))?
+    let records = block.records.iter().map(|record| (&*record.metadata, &*record.segment));
+    let selected = is_sparse(node, selection).then(|| select_records(node, records, selection))??;
+    selected
+        .into_iter()
+        .map(|(sequences, metadata, segment)| copy_record(node, sequences, [metadata, segment]))
+        .collect()
 }
 
 impl Disk {
-    /// Like [`select_from_memory`], for a block on the local disk. It blocks.
+    /// Like [`select_from_memory`], for a block on the local disk. It blocks, for one read.
     pub fn select_from_disk(&self, node: &Node, selection: &SequenceSet) -> Option<Vec<StoredRecord>> {
         let entry = node.get_entry().filter(|_| is_sparse(node, selection))?;
-        let bytes = self.directory.read_block_range(entry, 0..entry.location.length).ok()?;
-        let (metadata, mut segments) = bytes.split_at_checked(entry.get_metadata_length()? as usize)?;
-        let records = RecordMetadata::iter_unchecked(metadata)
-            .map_while(|record| Some([record.bytes, segments.split_off(..record.segment_length)?]));
-        select_records(node, records, selection)
+        let mut end = entry.get_metadata_length()? as usize;
+        let read =
+            |range: Range<usize>| self.directory.read_block_range(entry, range.start as u32..range.end as u32).ok();
+        let (metadata, block) = match self.metadata_cache.get(&entry.location) {
+            Some(metadata) => (metadata, None),
+            None => read(0..entry.location.length as usize)
+                .filter(|it| it.len() >= end)
+                .map(|it| (it.slice(..end), Some(it)))?,
+        };
+        let records = RecordMetadata::iter_unchecked(&metadata).map(|record| {
+            end += record.segment_length;
+            (record.bytes, end - record.segment_length..end)
+        });
+        let selected = select_records(node, records, selection)?;
+        let span = Some(selected.first()?.2.start..selected.last()?.2.end)
+            .filter(|it| it.end <= entry.location.length as usize)?;
+        let bytes = block.map_or_else(|| read(span.clone()), |block| Some(block.slice(span.clone())))?;
+        let copy = |(sequences, metadata, range): (_, _, Range<usize>)| {
+            copy_record(node, sequences, [metadata, bytes.get(range.start - span.start..range.end - span.start)?])
+        };
+        selected.into_iter().map(copy).collect()
+    }
+}
+
+impl StreamIndex<'_> {
+    /// Returns the records that overlap `selection`, if they are in memory or on the local disk and within `max_bytes`. Unlike
+    /// [`Store::read_selected_records`](crate::Store::read_selected_records), that takes no job of its own.
+    pub fn read_local_records(
+        &self,
+        selection: &SequenceSet,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<StoredRecord>>, SearchInterrupt> {
+        let read = |node: &Node| {
+            let disk =
+                self.0.get_blocking_access().filter(|_| node.get_entry().is_none_or(|it| it.object.is_none()))?;
+            let selected = select_from_memory(node, selection).or_else(|| disk.select_from_disk(node, selection));
+            selected.or_else(|| disk.read_block(node).ok())
+        };
+        let mut records = Vec::<StoredRecord>::new();
+        for node in self.0.collect(SequenceRange::ALL, |node| selection.overlaps(node.get_sequences()))? {
+            let Some(block) = read(&node) else { return Ok(None) };
+            records.extend(block.into_iter().filter(|record| selection.overlaps(record.get_summary().range.sequences)));
+            if records.iter().map(StoredRecord::get_length).sum::<usize>() > max_bytes {
+                return Ok(None);
+            }
+        }
+        Ok(Some(records))
     }
 }

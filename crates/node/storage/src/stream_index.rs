@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use cbb_format::{RecordMetadata, SequenceRange, StreamKey, Summary};
+use cbb_format::{ChainRange, Hash, RecordMetadata, SequenceRange, StreamKey, Summary};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::index::{Interrupt, Node, Order, Search};
@@ -49,6 +49,28 @@ impl StreamIndex<'_> {
         Some(records.into_iter().map(|record| record.summary).collect())
     }
 
+    /// Returns the sequence and hash of the entries that precede the latest `count` records in memory, and the latest
+    /// `count` blocks of backlog. One of them is the head of a replica that lags by no more.
+    pub fn list_recent_heads(&self, count: usize) -> Vec<(u64, Hash)> {
+        let get_head = |range: &ChainRange| Some((range.sequences.first.checked_sub(1)?, range.previous_hash));
+        let (mut live, mut backlog) = (Vec::new(), Vec::new());
+        for node in self.0.snapshot.recent.iter().rev() {
+            match node {
+                Node::Memory(block) => {
+                    let records = block.records.iter().rev().take(count.saturating_sub(live.len()));
+                    live.extend(
+                        records.filter_map(|it| get_head(&RecordMetadata::parse(&it.metadata).ok()?.summary.range)),
+                    );
+                }
+                Node::Stored(..) => {
+                    backlog.extend(get_head(&node.get_summary().range).filter(|_| backlog.len() < count))
+                }
+            }
+        }
+        live.append(&mut backlog);
+        live
+    }
+
     /// As [`Store::find_first_block`].
     pub fn find_first_block(
         &self,
@@ -69,6 +91,15 @@ impl StreamIndex<'_> {
 }
 
 impl Store {
+    /// Returns the result of `operation` on `stream`, without a job if the pages that it needs are cached.
+    pub async fn search_stream<T: Send + 'static>(
+        &self,
+        stream: &StreamKey,
+        operation: impl Fn(&StreamIndex<'_>) -> Result<T, SearchInterrupt> + Send + Sync + 'static,
+    ) -> Result<T, StoreError> {
+        self.reader.search(stream, move |search| operation(&StreamIndex(search)).map_err(|interrupt| interrupt.0)).await
+    }
+
     /// Returns the result of `operation` on each stream and argument of `requests`, in order.
     /// `operation` can run more than once for a request.
     pub async fn search_streams<A, T>(

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{AttestationKind, ControlState, History, RecordLink};
-use cbb_format::{ChainId, RobotId, SequenceRange, SequenceSet, ShardId, SiteId};
+use cbb_format::codec::Reader;
+use cbb_format::{ChainId, RobotId, Seal, SequenceRange, SequenceSet, ShardId, SiteId};
 use cbb_merkle::{
-    CheckpointProofs, LeafProof, LogEntry, LogProofs, Note, RosterProof, ShardProof, TimestampLink,
+    CheckpointProofs, LeafProof, LogEntry, LogProofs, Note, RangeLeaf, RosterProof, ShardProof, TimestampLink,
     TimestampedCheckpoint,
 };
 use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, TrafficClass};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
@@ -71,12 +72,20 @@ struct ProveShard {
     history: Arc<History>,
     ranges: ShardRanges,
     window_end_ns: i64,
+    /// Asks for the leaves' seals in place of their proofs.
+    needs_seals: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct ShardReply {
+    proofs: Vec<ShardProof>,
+    seals: Vec<(RobotId, Seal)>,
 }
 
 impl Rpc for ProveShard {
     const METHOD: &'static str = "log.prove_shard";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
-    type Response = Result<Vec<ShardProof>, String>;
+    type Response = Result<ShardReply, String>;
 }
 
 pub(crate) fn start(context: &Arc<Context>) {
@@ -119,16 +128,27 @@ impl ShardRanges {
         })
     }
 
+    /// Returns each leaf of `tree` that has requested entries, with its index and its robot.
+    fn iter_leaves<'a>(&'a self, tree: &'a ShardTree) -> impl Iterator<Item = (u64, RobotId, RangeLeaf)> {
+        self.join_streams(tree).flat_map(|(first_leaf_index, row, requested)| {
+            let leaves =
+                (first_leaf_index..).zip(row.iter_leaves()).map(|(index, leaf)| (index, row.stream.robot, leaf));
+            leaves.filter(|(.., leaf)| requested.overlaps(SequenceRange::new(leaf.first_sequence, leaf.last_sequence)))
+        })
+    }
+
     fn prove_leaves(&self, tree: &ShardTree) -> Result<Vec<LeafProof>, LogError> {
-        let mut proofs = Vec::new();
-        for (first_leaf_index, row, requested) in self.join_streams(tree) {
-            for (leaf_index, leaf) in (first_leaf_index..).zip(row.iter_leaves()) {
-                if requested.overlaps(SequenceRange::new(leaf.first_sequence, leaf.last_sequence)) {
-                    proofs.push(LeafProof { leaf, leaf_index, path: tree.get_tree().prove_inclusion(leaf_index)? });
-                }
-            }
-        }
-        Ok(proofs)
+        let prove = |(leaf_index, _, leaf)| {
+            Ok(LeafProof { leaf, leaf_index, path: tree.get_tree().prove_inclusion(leaf_index)? })
+        };
+        self.iter_leaves(tree).map(prove).collect()
+    }
+
+    fn iter_seals<'a>(&'a self, tree: &'a ShardTree) -> impl Iterator<Item = (RobotId, Seal)> {
+        self.iter_leaves(tree).filter(|(.., leaf)| leaf.class == 0).filter_map(|(index, robot, leaf)| {
+            let mut reader = Reader::new("a logged seal", tree.seals.get(index as usize).filter(|it| !it.is_empty())?);
+            Some((robot, Seal::read(ChainId(leaf.chain), &mut reader).ok()?))
+        })
     }
 }
 
@@ -152,9 +172,9 @@ impl Context {
     pub async fn prove(&self, request: &ProofRequest) -> Result<LogProofs, LogError> {
         let deadline = Instant::now() + request.timeout;
         let state = self.wait_until_logged(request, deadline).await?;
-        let searches = group_by_shard(&state, &request.ranges)
-            .into_iter()
-            .map(|(shard, ranges)| self.prove_shard(&state, shard, ranges, request.window_end_ns));
+        let searches = group_by_shard(&state, &request.ranges).into_iter().map(|(shard, ranges)| {
+            self.prove_shard(&state, shard, ranges, request.window_end_ns, false).map_ok(|it| it.proofs)
+        });
         let searches = stream::iter(Vec::from_iter(searches)).buffered(MAX_CONCURRENT_SHARDS).try_concat();
         let mut roster_reader = LogReader::new(self, state.clone());
         let (shards, roster) = futures::join!(searches, find_roster(&mut roster_reader, request));
@@ -237,13 +257,28 @@ impl Context {
     pub async fn list_leaf_sequences(&self, range: RangeRequest, time_ns: i64) -> Result<SequenceSet, LogError> {
         let (state, mut sequences) = (self.control.get_state(), SequenceSet::default());
         for (shard, ranges) in group_by_shard(&state, &[range]) {
-            for LeafProof { leaf, .. } in
-                self.prove_shard(&state, shard, ranges, time_ns).await?.iter().flat_map(|proof| &proof.leaves)
+            for LeafProof { leaf, .. } in self
+                .prove_shard(&state, shard, ranges, time_ns, false)
+                .await?
+                .proofs
+                .iter()
+                .flat_map(|proof| &proof.leaves)
             {
                 sequences.insert(SequenceRange::new(leaf.first_sequence, leaf.last_sequence));
             }
         }
         Ok(sequences)
+    }
+
+    pub async fn list_leaf_seals(
+        &self,
+        ranges: &[RangeRequest],
+        time_ns: i64,
+    ) -> Result<Vec<(RobotId, Seal)>, LogError> {
+        let state = self.control.get_state();
+        let read = |(shard, ranges)| self.prove_shard(&state, shard, ranges, time_ns, true).map_ok(|reply| reply.seals);
+        let reads = Vec::from_iter(group_by_shard(&state, ranges).into_iter().map(read));
+        stream::iter(reads).buffered(MAX_CONCURRENT_SHARDS).try_concat().await
     }
 
     /// Returns the proofs, still without paths in the log, from each tree that logged some of `ranges`.
@@ -253,8 +288,9 @@ impl Context {
         shard: ShardId,
         ranges: ShardRanges,
         window_end_ns: i64,
-    ) -> Result<Vec<ShardProof>, LogError> {
-        let request = ProveShard { history: state.transparency.get_trees(shard), ranges, window_end_ns };
+        needs_seals: bool,
+    ) -> Result<ShardReply, LogError> {
+        let request = ProveShard { history: state.transparency.get_trees(shard), ranges, window_end_ns, needs_seals };
         let replicas = state.shards.get(shard).map_or(&[][..], |shard| &shard.replicas);
         // The first live replica built the trees, and has the recent ones decoded and hashed.
         for &node in replicas.iter().filter(|&&node| self.control.is_node_live(node)) {
@@ -269,15 +305,19 @@ impl Context {
         self.search_trees(request).await
     }
 
-    async fn search_trees(&self, request: ProveShard) -> Result<Vec<ShardProof>, LogError> {
-        let ProveShard { history, ranges, window_end_ns } = request;
+    async fn search_trees(&self, request: ProveShard) -> Result<ShardReply, LogError> {
+        let ProveShard { history, ranges, window_end_ns, needs_seals } = request;
         let trees = self.find_count_increases(&history, window_end_ns, |tree| ranges.count_logged(tree)).await?;
         let prove_trees = move || {
-            let mut proofs = Vec::new();
+            let mut reply = ShardReply::default();
             for (link, tree) in trees {
+                if needs_seals {
+                    reply.seals.extend(ranges.iter_seals(&tree));
+                    continue;
+                }
                 let leaves = ranges.prove_leaves(&tree)?;
                 if !leaves.is_empty() {
-                    proofs.push(ShardProof {
+                    reply.proofs.push(ShardProof {
                         shard_root: tree.get_root(),
                         log_index: link.log_position,
                         path: Vec::new(),
@@ -285,7 +325,7 @@ impl Context {
                     });
                 }
             }
-            Ok(proofs)
+            Ok(reply)
         };
         self.platform.run_blocking(WorkClass::Query, prove_trees).await
     }

@@ -27,7 +27,7 @@ const DECODED_SIZE_FACTOR: usize = 4;
 pub(crate) trait RecordBody: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The entry's type, which also names the version of the encoding.
     const EVENT_TYPE: &'static str;
-    /// The type of an earlier encoding, which lacks the last field. That field is a map.
+    /// The type of an earlier encoding, which lacks the last field. That field is a map or a list.
     const PREVIOUS_EVENT_TYPE: Option<&'static str> = None;
 }
 

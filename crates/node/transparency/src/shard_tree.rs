@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 
+use bytes::Bytes;
 use cbb_format::{ChainId, NameHash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Summary};
 use cbb_merkle::merkle::MerkleTree;
 use cbb_merkle::{Hash, RangeLeaf, ShardRoot};
@@ -21,6 +22,9 @@ pub(crate) struct StreamLeaf {
     pub seal_digest: Hash,
     pub first_received_ns: i64,
     pub last_received_ns: i64,
+    /// Until [`ShardTree::new`] takes it: this leaf's element of [`ShardTree::seals`].
+    #[serde(skip)]
+    pub seal: Bytes,
 }
 
 /// One stream's part of a tree.
@@ -97,17 +101,23 @@ pub(crate) struct ShardTree {
     pub time_ns: i64,
     /// Every stream of the shard that has been logged, in ascending order.
     pub streams: Vec<StreamLeaves>,
+    /// For each leaf, the encoded seal that ends it, if that names a zone. An export needs one of every robot that
+    /// was elsewhere, and the store's index has only those that end a block.
+    pub seals: Vec<Bytes>,
     #[serde(skip)]
     tree: OnceLock<MerkleTree>,
 }
 
 impl RecordBody for ShardTree {
-    const EVENT_TYPE: &'static str = "cbb.log.tree.v1";
+    const EVENT_TYPE: &'static str = "cbb.log.tree.v2";
+    const PREVIOUS_EVENT_TYPE: Option<&'static str> = Some("cbb.log.tree.v1");
 }
 
 impl ShardTree {
-    pub fn new(shard: ShardId, time_ns: i64, streams: Vec<StreamLeaves>) -> Self {
-        Self { shard, time_ns, streams, tree: OnceLock::new() }
+    pub fn new(shard: ShardId, time_ns: i64, mut streams: Vec<StreamLeaves>) -> Self {
+        let seals =
+            streams.iter_mut().flat_map(|row| &mut row.leaves).map(|leaf| std::mem::take(&mut leaf.seal)).collect();
+        Self { shard, time_ns, streams, seals, tree: OnceLock::new() }
     }
 
     /// Returns the Merkle tree, which is built on first use.
@@ -152,6 +162,7 @@ pub(crate) fn merge_segments(summaries: &[Summary], held: &BranchLevels) -> Vec<
             seal_digest: [0; 32],
             first_received_ns: summary.received_at,
             last_received_ns: summary.received_at,
+            seal: Bytes::new(),
         };
         if let Some(earlier) = leaves.pop_if(|_| continued_leaf.is_some()) {
             leaf.sequences.first = earlier.sequences.first;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cbb_consensus::Control;
 use cbb_control_state::ControlState;
-use cbb_format::{ChainId, ShardId};
+use cbb_format::{ChainId, RobotId, Seal, ShardId};
 use cbb_merkle::{LogEntry, LogProofs};
 use cbb_platform::Platform;
 use cbb_protocol::Mesh;
@@ -80,6 +80,15 @@ impl Transparency {
         time_ns: i64,
     ) -> Result<cbb_format::SequenceSet, LogError> {
         self.0.list_leaf_sequences(range, time_ns).await
+    }
+
+    /// Returns the seals that end the leaves which overlap `ranges`, as far as the trees from about `time_ns` have them.
+    pub async fn list_leaf_seals(
+        &self,
+        ranges: &[crate::RangeRequest],
+        time_ns: i64,
+    ) -> Result<Vec<(RobotId, Seal)>, LogError> {
+        self.0.list_leaf_seals(ranges, time_ns).await
     }
 
     /// Returns the last sealed entry of each chain that `shard` had logged in its first tree from `time_ns` on.

@@ -267,7 +267,12 @@ async fn bind_seals(
             if sequence < leaves[index].sequences.last {
                 let sequences = SequenceRange::new(leaves[index].sequences.first, sequence);
                 leaves[index].sequences.first = sequence + 1;
-                leaves.push(StreamLeaf { sequences, last_hash: seal.body.hash.0, ..leaves[index] });
+                leaves.push(StreamLeaf {
+                    sequences,
+                    last_hash: seal.body.hash.0,
+                    seal: Default::default(),
+                    ..leaves[index]
+                });
                 index = leaves.len() - 1;
             }
             let leaf = &mut leaves[index];
@@ -275,6 +280,11 @@ async fn bind_seals(
             let seal = if is_other_branch { read_branch_seal(context, &status.key, leaf).await? } else { Some(seal) };
             let Some(seal) = seal else { continue };
             leaf.seal_digest = cbb_crypto::sha256(&[&seal.get_signed_message()]).0;
+            if !seal.body.zone.is_empty() {
+                let mut bytes = Vec::with_capacity(256);
+                seal.write(&mut bytes);
+                leaf.seal = bytes.into();
+            }
             if !status.is_forked && seal.body.zone_since_sequence > leaf.sequences.first {
                 requests.push((index, seal.body.zone_since_sequence - 1));
             }

@@ -4,6 +4,7 @@
 //! The exporter asks the log for [`DecodedRobot::list_runs`], fetches
 //! [`DecodedRobot::list_leaf_remainders`], and then calls [`DecodedRobot::align_with_log`].
 
+use cbb_causality::PresenceRecord;
 use cbb_format::{ChainId, FormatError, Seal, SequenceRange, StreamClass};
 use cbb_merkle::RangeLeaf;
 
@@ -50,38 +51,39 @@ impl DecodedRobot {
     /// Replaces presence seals with the `seals` at [`Self::list_leaf_end_seals`], if that gives the
     /// same coverage. Returns whether every presence seal that is in a leaf now ends one.
     pub fn replace_presence_seals(&mut self, header: &EvidenceHeader, leaves: &[RangeLeaf], seals: &[Seal]) -> bool {
-        let original = (self.presence_seals.clone(), self.reference_seal.clone());
-        for seal in self.presence_seals.iter_mut().chain(&mut self.reference_seal) {
-            let leaf_end = find_later_leaf_end(leaves, seal);
-            if let Some(replacement) = seals.iter().find(|replacement| Some(replacement.body.sequence) == leaf_end) {
-                *seal = replacement.clone();
+        self.change_presence(header, |presence| {
+            for seal in presence.seals.iter_mut().chain(&mut presence.references) {
+                let leaf_end = find_later_leaf_end(leaves, seal);
+                seals.iter().filter(|it| Some(it.body.sequence) == leaf_end).for_each(|it| seal.clone_from(it));
             }
-        }
-        self.restore_seals_unless_equivalent(header, original);
+        });
         self.list_leaf_end_seals(leaves).is_empty()
     }
 
     /// Makes the earlier `seal` the last presence seal, if that gives the same coverage.
     pub fn shorten_presence_seals(&mut self, header: &EvidenceHeader, seal: Seal) {
-        let original = (self.presence_seals.clone(), self.reference_seal.clone());
-        if self.presence_seals.last().is_some_and(|last| last.body.sequence > seal.body.sequence) {
-            self.presence_seals.retain(|earlier| earlier.body.sequence < seal.body.sequence);
-            self.presence_seals.push(seal);
-            self.restore_seals_unless_equivalent(header, original);
-        }
+        self.change_presence(header, |PresenceRecord { seals, holes, .. }| {
+            if holes.is_empty() && seals.last().is_some_and(|last| last.body.sequence > seal.body.sequence) {
+                seals.retain(|earlier| earlier.body.sequence < seal.body.sequence);
+                seals.push(seal);
+            }
+        });
     }
 
-    fn restore_seals_unless_equivalent(&mut self, header: &EvidenceHeader, original: (Vec<Seal>, Option<Seal>)) {
+    /// Applies `change` to the presence record, unless that changes the coverage.
+    fn change_presence(&mut self, header: &EvidenceHeader, change: impl FnOnce(&mut PresenceRecord)) {
+        let original = self.presence.clone();
+        self.presence.as_mut().map(change);
         if self.create_decoder(header).verify_seals(self.list_standalone_seals()).is_err()
             || !assess_coverage(self, header).is_ok_and(|coverage| coverage == self.coverage)
         {
-            (self.presence_seals, self.reference_seal) = original;
+            self.presence = original;
         }
     }
 
     /// Makes the robot's coverage depend on its segments, which the caller then adds.
     pub fn discard_presence_seals(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
-        (self.presence_seals, self.reference_seal, self.is_continuous) = (Vec::new(), None, false);
+        self.presence = None;
         self.apply_selection(header)
     }
 
@@ -130,9 +132,12 @@ impl DecodedRobot {
 
     /// Returns whether a receipt was earlier than `leaves` allow.
     fn raise_receipts(&mut self, leaves: &[RangeLeaf]) -> bool {
-        let mut changes = Vec::new();
-        for run in Run::list(self) {
-            let matched = Vec::from_iter(leaves.iter().filter(|leaf| run.is_matched_by(leaf)));
+        let (mut changes, runs) = (Vec::new(), Run::list(self));
+        for run in &runs {
+            // The segments before a fork can join the run of another branch in the bundle, which orders them differently.
+            let same_stream = runs.iter().filter(|other| (other.chain, other.class) == (run.chain, run.class));
+            let matched =
+                Vec::from_iter(leaves.iter().filter(|leaf| same_stream.clone().any(|it| it.is_matched_by(leaf))));
             let leaf_index = LeafIndex::new(matched.iter().copied());
             for (&segment_index, loaded) in run.indexes.iter().zip(run.iter()) {
                 for (receipt_index, receipt) in loaded.receipts.iter().enumerate() {

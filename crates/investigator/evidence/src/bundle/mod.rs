@@ -7,6 +7,7 @@ mod log_junction;
 mod manifest;
 mod part;
 mod rebatch;
+mod registry_section;
 mod report;
 mod robot_section;
 mod roster;

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use super::deadline::LATE_WITNESS_NS;
 use super::{RangeStatus, RosterStatus, VerifiedBundle};
-use crate::{CitationStatus, Event, Reason, TimeBasis, format_time};
+use crate::{BundleVersion, CitationStatus, Event, Reason, TimeBasis, format_time};
 
 /// The number of robots that one statement names.
 const MAX_NAMED_ROBOTS: usize = 5;
@@ -175,7 +175,12 @@ impl Report {
             attested,
             "holes",
             "Incomplete robots whose stored entries are not in the bundle, because the recorder states that those are elsewhere",
-            answer.header.attested_holes.len(),
+            match answer.header.version {
+                BundleVersion::V1 => answer.header.attested_holes.len(),
+                BundleVersion::V2 => {
+                    answer.robots.iter().flat_map(|it| &it.presence).filter(|it| !it.holes.is_empty()).count()
+                }
+            },
         );
         add_count(attested, "unsealed", "Events that were salvaged without the robot's signature", counts.unsealed);
         add_count(attested, "after_revocation", "Events that were signed with a revoked key", counts.after_revocation);
@@ -214,8 +219,7 @@ impl Report {
     fn describe_coverage(&mut self, bundle: &VerifiedBundle) {
         let summary = bundle.answer.get_summary();
         let robots = bundle.answer.get_robots();
-        let by_seals_count =
-            robots.iter().filter(|robot| robot.is_covered() && !robot.presence_seals.is_empty()).count();
+        let by_seals_count = robots.iter().filter(|robot| robot.is_covered() && robot.presence.is_some()).count();
         let proven = &mut self.proven;
         add_count(
             proven,

@@ -1,22 +1,17 @@
-//! The encodings of the robots' evidence: a segments section each, and one registry section.
+//! The encodings of a robot's segments and excerpts.
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use bytes::{BufMut, Bytes};
-use cbb_causality::IndexedAbsence;
 use cbb_format::codec::{Reader, WriteExt};
 use cbb_format::limits::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ENTRIES};
-use cbb_format::{FormatError, Seal, StreamClass};
-use serde::{Deserialize, Deserializer, Serialize};
+use cbb_format::{FormatError, StreamClass};
 
 use super::container::{Section, SectionKind, get_body, read_compressed, write_compressed};
 use super::log_junction::get_class_code;
-use super::part::{PartReader, PartReceipts};
-use crate::{Evidence, EvidenceHeader, EvidenceSegment, FindingRecord, Interval, Receipt, RobotEvidence, RobotRecord};
+use super::part::PartReader;
+use crate::{EvidenceSegment, Interval, Receipt};
 
 const SEGMENTS_FIELD: &str = "a segments section";
 const EXCERPTS_FIELD: &str = "an excerpts section";
-const REGISTRY_FIELD: &str = "the registry section";
 /// The classes, in the order of their codes.
 const CLASSES: [StreamClass; 3] = [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed];
 
@@ -109,96 +104,4 @@ fn read_robot_index(reader: &mut Reader<'_>, robot_count: usize) -> Result<usize
     let robot_index = reader.read_varint()?;
     let robot = usize::try_from(robot_index).ok().filter(|&index| index < robot_count);
     robot.ok_or_else(|| FormatError::malformed("a section", format!("robot_index={robot_index} is out of range")))
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RegistryDocument {
-    header: EvidenceHeader,
-    robots: Vec<RobotDocument>,
-    #[serde(default, skip_serializing_if = "PartReceipts::is_empty")]
-    part_receipts: PartReceipts,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RobotDocument {
-    record: RobotRecord,
-    is_available: bool,
-    is_continuous: bool,
-    /// Base64 of each seal as a segment encodes it. The chain is the robot's first.
-    presence_seals: Vec<String>,
-    reference_seal: Option<String>,
-    findings: Vec<FindingRecord>,
-    /// Only in the evidence of a query.
-    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
-    indexed_absence: Option<IndexedAbsence>,
-}
-
-fn deserialize_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<IndexedAbsence>, D::Error> {
-    IndexedAbsence::deserialize(deserializer).map(Some)
-}
-
-/// Encodes everything of the evidence except its segments.
-pub(super) fn encode_registry(
-    header: &EvidenceHeader,
-    robots: &[RobotEvidence],
-    part_receipts: PartReceipts,
-) -> Section {
-    let encode_seal = |seal: &Seal| {
-        let mut bytes = Vec::new();
-        seal.write(&mut bytes);
-        STANDARD.encode(bytes)
-    };
-    let robots = robots.iter().map(|robot| RobotDocument {
-        record: robot.record.clone(),
-        is_available: robot.is_available,
-        is_continuous: robot.is_continuous,
-        presence_seals: robot.presence_seals.iter().map(encode_seal).collect(),
-        reference_seal: robot.reference_seal.as_ref().map(encode_seal),
-        findings: robot.findings.clone(),
-        indexed_absence: robot.indexed_absence,
-    });
-    let document = RegistryDocument { header: header.clone(), robots: robots.collect(), part_receipts };
-    let json = serde_json::to_vec(&document).expect("the document has only string keys");
-    Section::new(SectionKind::Registry, 0, |output| write_compressed(&json, output))
-}
-
-/// Decodes the `body` of the registry section into evidence without segments.
-pub(super) fn decode_registry(body: &[u8]) -> Result<(Evidence, PartReader), FormatError> {
-    let json = read_compressed(REGISTRY_FIELD, body)?;
-    let document: RegistryDocument =
-        serde_json::from_slice(&json).map_err(|error| FormatError::malformed(REGISTRY_FIELD, error))?;
-    let robots = document.robots.into_iter().map(|robot| {
-        let RobotDocument {
-            record,
-            is_available,
-            is_continuous,
-            presence_seals,
-            reference_seal,
-            findings,
-            indexed_absence,
-        } = robot;
-        let chain = record.chains.first().map(|chain| chain.id).unwrap_or_default();
-        let decode_seal = |text: &String| {
-            let bytes = STANDARD.decode(text).map_err(|error| FormatError::malformed("a presence seal", error))?;
-            let mut reader = Reader::new("a presence seal", &bytes);
-            let seal = Seal::read(chain, &mut reader)?;
-            reader.finish().map(|()| seal)
-        };
-        let presence_seals = presence_seals.iter().map(decode_seal).collect::<Result<_, _>>()?;
-        Ok(RobotEvidence {
-            record,
-            segments: Vec::new(),
-            presence_seals,
-            reference_seal: reference_seal.as_ref().map(decode_seal).transpose()?,
-            is_continuous,
-            indexed_absence,
-            is_available,
-            findings,
-        })
-    });
-    let robots = robots.collect::<Result<Vec<_>, FormatError>>()?;
-    let parts = PartReader::new(&document.part_receipts, &robots)?;
-    Ok((Evidence { robots, header: document.header }, parts))
 }

@@ -8,7 +8,8 @@ use cbb_format::Segment;
 use super::Claims;
 use super::container::{SectionKind, get_body};
 use super::part::PartReader;
-use super::robot_section::{decode_registry, decode_robot_section};
+use super::registry_section::decode_registry;
+use super::robot_section::decode_robot_section;
 use crate::{Answer, DecodeOptions, Evidence, Executor, SegmentBatch, VerifyError, assemble, decode_robot};
 
 /// Beyond this many uncompressed bytes, no payloads are kept, and a reader decompresses them again.

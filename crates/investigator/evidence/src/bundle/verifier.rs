@@ -8,7 +8,8 @@ use cbb_merkle::{LogPolicy, LogProofs};
 use super::container::{SectionKind, get_body, pop_body, read_compressed, split_sections};
 use super::log_junction::check_ranges;
 use super::part::verify_part;
-use super::robot_section::{decode_registry, decode_robot_section};
+use super::registry_section::decode_registry;
+use super::robot_section::decode_robot_section;
 use super::roster::check_rosters;
 use super::{Claims, Manifest, RangeStatus, RosterStatus};
 use crate::{Answer, BundleVersion, DecodeOptions, Evidence, Executor, Reason, TrustRoot, VerifyError, evaluate};
@@ -71,7 +72,7 @@ pub fn read_bundle(
     if evidence.header.fleet != trust_root.fleet {
         return Err(VerifyError::WrongFleet { expected: trust_root.fleet, actual: evidence.header.fleet });
     }
-    if evidence.robots.iter().any(|robot| robot.indexed_absence.is_some()) {
+    if evidence.robots.iter().flat_map(|robot| &robot.presence).any(|presence| presence.indexed_absence.is_some()) {
         return Err(FormatError::malformed("the registry section", "unknown field `indexed_absence`").into());
     }
     let robot_count = evidence.robots.len();

@@ -1,13 +1,15 @@
 //! Writes an answer's evidence as a bundle.
 
 use bytes::Bytes;
+use cbb_causality::PresenceRecord;
 use cbb_format::{Hash, SigningKey};
 use cbb_merkle::LogProofs;
 
 use super::container::{Section, SectionKind, get_preamble, write_compressed};
 use super::part::encode_part_receipts;
 use super::rebatch::rebatch_segments;
-use super::robot_section::{encode_excerpts, encode_registry, encode_segments};
+use super::registry_section::encode_registry;
+use super::robot_section::{encode_excerpts, encode_segments};
 use super::{BundleContents, BundleVersion, Claims, ExportInfo, Manifest, Redaction};
 use crate::{Answer, EvidenceError, EvidenceSegment, Executor, RobotEvidence};
 
@@ -49,15 +51,15 @@ pub fn encode_query_registry_section(answer: &Answer) -> Section {
 
 fn encode_answer_registry(answer: &Answer, has_index: bool) -> Section {
     let robots = answer.robots.iter().map(|robot| RobotEvidence {
-        indexed_absence: robot.indexed_absence.filter(|_| has_index),
-        presence_seals: robot.presence_seals.clone(),
-        reference_seal: robot.reference_seal.clone(),
-        is_continuous: robot.is_continuous,
+        presence: robot
+            .presence
+            .clone()
+            .map(|it| PresenceRecord { indexed_absence: it.indexed_absence.filter(|_| has_index), ..it }),
         is_available: robot.is_available,
         findings: robot.findings.clone(),
         ..RobotEvidence::new(robot.record.clone())
     });
-    encode_registry(&answer.header, &robots.collect::<Vec<_>>(), encode_part_receipts(&answer.robots))
+    encode_registry(&answer.header, robots.collect(), encode_part_receipts(&answer.robots))
 }
 
 /// Encodes the proofs from the transparency log.
@@ -149,8 +151,10 @@ pub fn write_unchecked_bundle(contents: &BundleContents, key: &SigningKey) -> Ve
     let mut pieces = vec![get_preamble(evidence.header.version)];
     let sections =
         evidence.robots.iter().enumerate().filter_map(|(index, robot)| encode_section(index, &robot.segments));
-    let last_sections =
-        [encode_registry(&evidence.header, &evidence.robots, Default::default()), encode_proofs_section(log_proofs)];
+    let last_sections = [
+        encode_registry(&evidence.header, evidence.robots.clone(), Default::default()),
+        encode_proofs_section(log_proofs),
+    ];
     pieces.extend(sections.chain(last_sections).map(|section| writer.add(section)));
     pieces.push(Manifest { parts: Vec::new(), sections: writer.digests, ..manifest.clone() }.sign(key).bytes);
     pieces.concat()

@@ -81,7 +81,7 @@ fn presence_seals_end_with_an_earlier_seal_only_if_that_is_after_the_window() {
     };
     let mut evidence =
         read_bundle(&export(&[robot.clone()], select_dock()).into(), &create_trust_root(0), &Serial).unwrap().evidence;
-    *evidence.robots[0].presence_seals.last_mut().unwrap() = find_seal(99);
+    *evidence.robots[0].presence.as_mut().unwrap().seals.last_mut().unwrap() = find_seal(99);
     let mut decoded =
         cbb_evidence::decode_robot(&evidence.header, evidence.robots.remove(0), DecodeOptions::default()).unwrap();
     for (second, expected_second) in [(12, 99), (20, 20), (30, 20)] {

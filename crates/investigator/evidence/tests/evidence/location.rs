@@ -5,7 +5,7 @@ use cbb_control_state::FixedLocation;
 use cbb_evidence::{Circle, Selection};
 
 use crate::incident::select_dock;
-use crate::recorder::{evaluate_all, select, summarize, to_strings, verify};
+use crate::recorder::{evaluate_all, read_seal, select, summarize, to_strings, verify};
 use crate::robot::{Input, Robot};
 use crate::{START, at};
 
@@ -176,8 +176,12 @@ fn index_excludes_a_robot_with_only_poses_unless_its_path_meets_the_area() {
             regions: &regions,
             neighbours: PoseNeighbours { previous, is_previous_linked: true, ..PoseNeighbours::default() },
             min_attested_entries: 0,
+            needs_proof: false,
         };
-        assert_eq!(planner.plan_presence().is_some_and(|plan| plan.is_outside()), is_outside);
+        let find_record =
+            |planner: PresencePlanner| planner.find_record(|sequence| read_seal(&robot, sequence).ok_or(())).unwrap();
+        assert_eq!(find_record(planner).is_some_and(|it| it.indexed_absence.unwrap().is_conclusive), is_outside);
+        assert_eq!(find_record(PresencePlanner { needs_proof: true, ..planner }), None);
     }
 }
 
@@ -200,9 +204,14 @@ fn seals_alone_decide_for_a_block_with_the_first_entries_of_a_boot() {
             regions: &regions,
             neighbours: PoseNeighbours::default(),
             min_attested_entries: 0,
+            needs_proof: false,
         };
-        let plan = planner.plan_presence().map(|plan| (plan.is_continuous, plan.needs_absence, plan.indexed_absence));
-        assert_eq!(plan, has_plan.then_some((true, true, None)), "zone={zone} first_x={first_x}");
+        let record = planner.find_record(|sequence| read_seal(&robot, sequence).ok_or(())).unwrap();
+        assert_eq!(
+            record.map(|it| (it.holes, it.indexed_absence)),
+            has_plan.then_some((vec![], None)),
+            "zone={zone} first_x={first_x}"
+        );
     }
 }
 

@@ -74,7 +74,7 @@ pub fn export_streamed(robots: &[Robot], file: &[u8], redaction: Redaction, plan
         let (robot, options) = (find_robot(&evidence.record.name), DecodeOptions::default());
         let held = SequenceSet::from_iter(evidence.segments.iter().map(|segment| parse(segment).sequences));
         let stored = Vec::from_iter(robot.segments.iter().filter(|it| held.overlaps(parse(it).sequences)).cloned());
-        if let Some(entries) = plan_stream(header, robot, &stored).filter(|_| evidence.presence_seals.is_empty()) {
+        if let Some(entries) = plan_stream(header, robot, &stored).filter(|_| evidence.presence.is_none()) {
             let is_decoded = |(index, segment): &(usize, EvidenceSegment)| {
                 !entries.get_sequences().overlaps(parse(segment).sequences) || (plan_id % 2 == 1 && index % 3 == 0)
             };

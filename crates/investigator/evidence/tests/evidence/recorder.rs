@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cbb_causality::{PoseNeighbours, Presence, PresencePlanner, SealClock, list_boot_ends, narrow_window};
+use cbb_causality::{PoseNeighbours, PresencePlanner, narrow_window};
 use cbb_crypto::sha256;
 use cbb_evidence::{
     Answer, CitedEntry, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, LoggedMap,
@@ -88,7 +88,7 @@ fn read_segments(robot: &Robot, sequences: SequenceRange) -> Vec<EvidenceSegment
     robot.segments.iter().filter(|segment| parse(segment).sequences.intersect(&sequences).is_some()).cloned().collect()
 }
 
-fn read_seal(robot: &Robot, sequence: u64) -> Option<Seal> {
+pub fn read_seal(robot: &Robot, sequence: u64) -> Option<Seal> {
     robot.segments.iter().flat_map(|segment| parse(segment).seals).find(|seal| seal.body.sequence == sequence)
 }
 
@@ -131,40 +131,18 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         regions: &area.list_regions(),
         neighbours,
         min_attested_entries: 500,
+        needs_proof: true,
     };
-    if let Some(plan) = planner.plan_presence() {
-        let reference = plan.reference.and_then(|sequence| read_seal(robot, sequence));
-        let clock = SealClock { policy, reference: reference.as_ref().map(|seal| &seal.body) };
-        let mut seals: Vec<Seal> = plan.sequences.iter().filter_map(|&sequence| read_seal(robot, sequence)).collect();
-        while plan.is_continuous
-            && let Some(seal) =
-                clock.get_previous_zone_interval_end(&seals[0].body, window).and_then(|end| read_seal(robot, end))
-        {
-            seals.insert(0, seal);
-        }
-        let is_on_shutdown = |seal: &Seal| {
-            summaries
-                .iter()
-                .any(|it| it.range.last_hash == seal.body.hash && it.flags.intersects(SummaryFlags::SHUTDOWN))
-        };
-        let presence = if plan.is_continuous {
-            let spans_window = clock.spans_window(&seals, window) && list_boot_ends(&seals).all(is_on_shutdown);
-            spans_window.then(|| area.locate_zone_intervals(&seals, None))
-        } else {
-            let sides = clock.split_silence(&seals, window);
-            sides.map(|[before, _]| area.locate_silence(before.and(seals.first()), false, None))
-        };
-        if presence.is_some_and(|it| !plan.needs_absence || matches!(it, Presence::Outside(_))) {
-            let shutdowns =
-                list_boot_ends(&seals).map(|seal| SequenceRange::new(seal.body.sequence, seal.body.sequence));
-            return RobotEvidence {
-                segments: shutdowns.flat_map(|sequences| read_segments(robot, sequences)).collect(),
-                presence_seals: seals,
-                reference_seal: reference,
-                is_continuous: plan.is_continuous,
-                ..evidence
-            };
-        }
+    let is_on_shutdown = |seal: &Seal| {
+        summaries.iter().any(|it| it.range.last_hash == seal.body.hash && it.flags.intersects(SummaryFlags::SHUTDOWN))
+    };
+    if let Ok(Some(presence)) = planner.find_record(|sequence| read_seal(robot, sequence).ok_or(()))
+        && presence.list_boot_ends().all(is_on_shutdown)
+    {
+        let shutdowns =
+            presence.list_boot_ends().map(|seal| SequenceRange::new(seal.body.sequence, seal.body.sequence));
+        let segments = shutdowns.flat_map(|sequences| read_segments(robot, sequences)).collect();
+        return RobotEvidence { segments, presence: Some(presence), ..evidence };
     }
     for (segment, summary) in robot.segments.iter().zip(&summaries) {
         let is_in_window = narrowed.sequences.iter().any(|range| range.contains(&summary.range.sequences.first));

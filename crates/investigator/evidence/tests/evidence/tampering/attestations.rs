@@ -4,15 +4,15 @@ use cbb_causality::Hole;
 use cbb_evidence::{BundleContents, DefectRecord, Reason};
 
 use crate::at;
-use crate::incident::{FORKLIFT, PICKER, select_dock};
+use crate::incident::{FORKLIFT, PICKER, SWEEPER, select_dock};
 use crate::recorder::{export, parse, verify};
 use crate::robot::Robot;
 
-use super::forgery::forge;
+use super::forgery::{forge, get_presence};
 use super::{Suite, list_cases};
 
-/// Replaces the attested holes of `robot` by `spans`, which are in milliseconds.
-fn attest_holes(contents: &mut BundleContents, robot: &str, spans: &[(i64, i64)]) {
+/// Replaces the attested holes of a robot by `spans`, which are in milliseconds.
+fn attest_holes(contents: &mut BundleContents, robot_index: usize, spans: &[(i64, i64)]) {
     let create_hole = |&(from, to): &(i64, i64)| Hole {
         first_sequence: 20,
         last_sequence: 21,
@@ -20,7 +20,7 @@ fn attest_holes(contents: &mut BundleContents, robot: &str, spans: &[(i64, i64)]
         to: at(to),
         last_zone: "aisle-3".into(),
     };
-    contents.evidence.header.attested_holes.insert(robot.to_owned(), spans.iter().map(create_hole).collect());
+    get_presence(contents, robot_index).holes = spans.iter().map(create_hole).collect();
 }
 
 fn claim_covered(contents: &mut BundleContents, robot: &str) {
@@ -35,24 +35,26 @@ impl Suite {
         let mut robots = robots.to_vec();
         robots[PICKER].segments.retain(|segment| !(at(9500)..at(14_500)).contains(&segment.received_at));
         let silent = export(&robots, select_dock());
-        let file = forge(&silent, |contents| attest_holes(contents, "picker", &[(9000, 11_000), (12_000, 13_000)]));
+        let file = forge(&silent, |contents| attest_holes(contents, PICKER, &[(9000, 11_000), (12_000, 13_000)]));
         self.accept("attested-holes", "Two holes narrow the missing span of a robot that was elsewhere", 0, file);
 
-        let ineffective = forge(&silent, |contents| {
-            attest_holes(contents, "picker", &[(15_000, 16_000), (13_000, 12_000)]);
-            attest_holes(contents, "sweeper", &[]);
-            attest_holes(contents, "tug", &[(10_000, 10_001)]);
+        let ineffective =
+            forge(&silent, |contents| attest_holes(contents, PICKER, &[(15_000, 16_000), (13_000, 12_000)]));
+        let file = forge(&ineffective, |contents| claim_covered(contents, "picker"));
+        let description = "A robot whose holes are outside the window is claimed as covered";
+        self.reject("outside-hole-as-covered", description, 0, "covered robots", file);
+        let file = forge(&ineffective, |contents| {
+            attest_holes(contents, SWEEPER, &[]);
+            claim_covered(contents, "sweeper");
         });
-        for (name, description, robot) in [
-            ("outside-hole-as-covered", "A robot whose holes are outside the window is claimed as covered", "picker"),
-            ("no-hole-as-covered", "A silent robot with an empty list of holes is claimed as covered", "sweeper"),
-        ] {
-            let file = forge(&ineffective, |contents| claim_covered(contents, robot));
-            self.reject(name, description, 0, "covered robots", file);
-        }
-        let description =
-            "Holes that are absent, inverted, outside the window or of a robot with segments narrow nothing";
-        self.accept("ineffective-holes", description, 0, ineffective);
+        let description = "A silent robot with an empty list of holes is claimed as covered";
+        self.reject("no-hole-as-covered", description, 0, "do not place the robot outside", file);
+        self.accept(
+            "ineffective-holes",
+            "Holes that are inverted or outside the window narrow nothing",
+            0,
+            ineffective,
+        );
     }
 
     pub fn add_revocation_cases(&mut self, robots: &[Robot]) {

@@ -1,5 +1,6 @@
 //! Operations on the contents of a bundle.
 
+use cbb_causality::PresenceRecord;
 use cbb_evidence::{
     BundleContents, Claims, DecodeOptions, EvidenceSegment, Serial, evaluate, read_bundle, write_unchecked_bundle,
 };
@@ -69,7 +70,12 @@ pub fn get_window_segment(contents: &mut BundleContents) -> &mut EvidenceSegment
 /// Replaces the forklift's segments with one `seal`, as if it were elsewhere.
 pub fn replace_forklift_by_seal(contents: &mut BundleContents, seal: Seal) {
     let forklift = &mut contents.evidence.robots[FORKLIFT];
-    (forklift.segments, forklift.presence_seals, forklift.is_continuous) = (Vec::new(), vec![seal], true);
+    (forklift.segments, forklift.presence) =
+        (Vec::new(), Some(PresenceRecord { seals: vec![seal], ..Default::default() }));
+}
+
+pub fn get_presence(contents: &mut BundleContents, robot_index: usize) -> &mut PresenceRecord {
+    contents.evidence.robots[robot_index].presence.as_mut().unwrap()
 }
 
 pub fn replace_payload(entry: &mut Entry<'_>) {

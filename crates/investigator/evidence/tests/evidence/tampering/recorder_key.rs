@@ -5,13 +5,14 @@ use cbb_format::{Entry, Payload, Seal};
 
 use crate::at;
 use crate::bundle::{export_path, record_busy_pair, select_reader};
-use crate::incident::{PICKER, SWEEPER};
+use crate::incident::{FORKLIFT, PICKER, SWEEPER};
 use crate::recorder::{export, parse};
 use crate::robot::{Robot, derive_key};
 
 use super::Suite;
 use super::forgery::{
-    forge, get_window_segment, open, replace_forklift_by_seal, replace_payload, rewrite_forklift, truncate_forklift,
+    forge, get_presence, get_window_segment, open, replace_forklift_by_seal, replace_payload, rewrite_forklift,
+    truncate_forklift,
 };
 
 impl Suite {
@@ -100,7 +101,7 @@ impl Suite {
         self.reject("incomplete-as-covered", "An incomplete robot is claimed as covered", 0, "covered robots", file);
         let file = forge(plain, |contents| contents.manifest.claims.incomplete[1].1 = Reason::BacklogPending);
         self.reject("relabelled-reason", "A gap is claimed to be a pending backlog", 0, "incomplete robots", file);
-        let file = forge(plain, |contents| contents.evidence.robots[SWEEPER].is_continuous = true);
+        let file = forge(plain, |contents| get_presence(contents, SWEEPER).holes.clear());
         self.reject(
             "silent-as-elsewhere",
             "A silent robot's last seal is passed off as proof of absence",
@@ -119,7 +120,14 @@ impl Suite {
             "do not place the robot outside",
             file,
         );
-        let file = forge(plain, |contents| drop(contents.evidence.robots[PICKER].presence_seals.remove(0)));
+        let file = forge(plain, |contents| {
+            let seal = parse(get_window_segment(contents)).seals.pop().unwrap();
+            replace_forklift_by_seal(contents, seal);
+            get_presence(contents, FORKLIFT).holes.push(cbb_causality::Hole::ALL);
+        });
+        let description = "A robot in the zone is passed off as incomplete and outside";
+        self.reject("present-behind-hole", description, 0, "do not place the robot outside", file);
+        let file = forge(plain, |contents| drop(get_presence(contents, PICKER).seals.remove(0)));
         self.reject(
             "omitted-stay",
             "The proof of absence lacks its first stay",
