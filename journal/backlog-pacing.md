@@ -104,3 +104,17 @@ A robot whose live data fills its upload limit sends no backlog, and after ten m
 an eighth of the limit for backlog was considered: a segment of 1 MB would still take longer than the node's 90 s idle
 timeout at 65 kB/s, and released robots would not have the change. The node now counts the ten minutes only while the robot
 has no backlog connection to it. A robot that lies can so stay `backlog_pending`, which still names it in every answer.
+
+## A worst acknowledgement of 61 s
+
+One run with 60,000 robots had a live p99 of 328 ms and a worst of 61 s. Its logs were not kept. The first guess was the
+shedding of that build, and the second the node's 16 turns for backlog. Six nodes paused for 3 s recovered with a worst of
+6 s, which refuted neither. Three one-core nodes beside a compiler, paused for 1 s, reproduced it on a build without shedding:
+the worst was 38 s, and ended with the load.
+
+A live segment that waits for 2 s becomes backlog. A busy node answers time requests late, which the pacer takes for a full
+link, so the window shrinks to nothing. What remains is the floor of one segment in 60 s, or 2 kB/s: 60 s, and the second before it.
+
+Backlog of the last 20 s now has a floor of half the rate at which it was recorded. That adds at most half of the live load to
+a link, and only after a short outage. A floor for every small backlog was rejected: the last megabyte of each robot in a storm
+would fill a slow uplink. `uploads_a_short_outage_although_the_round_trip_stays_long` fails without the floor.

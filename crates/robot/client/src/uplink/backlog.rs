@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::link::{Link, report_failure};
 use super::paced_stream::PacedNetwork;
+use super::pacer::RECENT_BACKLOG_AGE;
 use crate::shared::Shared;
 use crate::spool::{EncodedSegment, Frame, SegmentBatch, SegmentDescriptor, SegmentKey, SpoolDirectory, rebatch_file};
 
@@ -161,7 +162,8 @@ impl BacklogLane {
             // The next segment is chosen as late as possible, so that a prioritized window is next.
             if can_send && link.is_flushed() && now >= link.retry_at {
                 if let Some(batch) = self.read_next_batch(has_credit).await {
-                    shared.pacer.lock().start_segment(batch.get_byte_count(), batch.is_expedited);
+                    let recent_span = self.get_recent_span(&batch);
+                    shared.pacer.lock().start_segment(batch.get_byte_count(), recent_span, batch.is_expedited);
                     session.link.send_batch(shared, batch, Instant::now());
                 } else if session.link.unanswered.is_empty() && !self.has_due_backlog() {
                     return Ok(());
@@ -232,6 +234,17 @@ impl BacklogLane {
         }
         let check_at = now + SUSPECTED_SILENCE_TIMEOUT / 2;
         Ok(if link.retry_at > now { link.retry_at.min(check_at) } else { check_at })
+    }
+
+    /// Returns the time in which `batch` was recorded, if that was in this boot and ended recently.
+    fn get_recent_span(&self, batch: &SegmentBatch) -> Option<Duration> {
+        let (first, last) = (batch.segments.first()?.descriptor, batch.segments.last()?.descriptor);
+        let is_current =
+            (first.chain, first.boot) == (self.shared.chain, self.shared.recording.lock().chain.get_head().boot);
+        let get_age =
+            |time: u64| Duration::from_nanos(self.shared.platform.clock.get_monotonic_time().saturating_sub(time));
+        let span = Duration::from_nanos(last.last_monotonic_time.saturating_sub(first.first_monotonic_time));
+        (is_current && get_age(last.last_monotonic_time) < RECENT_BACKLOG_AGE).then_some(span)
     }
 
     async fn read_next_batch(&self, has_credit: bool) -> Option<SegmentBatch> {

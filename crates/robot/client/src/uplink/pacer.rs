@@ -40,6 +40,9 @@ const MAX_WINDOW_BYTES: f64 = 1e9;
 const WINDOW_INCREMENT_FACTOR: f64 = 2.0;
 /// In bytes per second. It applies also while no time request is answered.
 const MIN_RATE: f64 = 2e3;
+/// Backlog this young is sent at no less than half the rate of its recording. A busy node delays time requests as
+/// a full link does, so segments that just missed the live lane would otherwise take `MAX_SEGMENT_SEND_TIME`.
+pub(super) const RECENT_BACKLOG_AGE: Duration = Duration::from_secs(20);
 /// A window is written within this share of the expected round.
 const PACED_ROUND_SHARE: f64 = 0.8;
 /// A node closes a connection that takes much longer for one frame, in seconds.
@@ -156,9 +159,11 @@ impl Pacer {
         (self.window_bytes, self.written_bytes) = (INITIAL_WINDOW_BYTES, 0.0);
     }
 
-    /// Announces the backlog segment that is written next.
-    pub fn start_segment(&mut self, byte_count: usize, is_prioritized: bool) {
-        self.min_rate = MIN_RATE.max(byte_count as f64 / MAX_SEGMENT_SEND_TIME);
+    /// Announces the backlog segment that is written next. `recent_span` is the time in which it was
+    /// recorded, if it is younger than [`RECENT_BACKLOG_AGE`].
+    pub fn start_segment(&mut self, byte_count: usize, recent_span: Option<Duration>, is_prioritized: bool) {
+        let send_time = recent_span.map_or(f64::INFINITY, |span| 2.0 * span.as_secs_f64());
+        self.min_rate = MIN_RATE.max(byte_count as f64 / send_time.clamp(1.0, MAX_SEGMENT_SEND_TIME));
         self.set_prioritized(is_prioritized);
     }
 

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::fake_cluster::FakeCluster;
+use crate::fake_network::HostState;
 use crate::fixture::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -147,4 +148,20 @@ async fn keeps_both_lanes_under_the_upload_limit() {
     robot.set_upload_limit(None);
     robot.wait_until_saved().await;
     assert!(*list_latencies(&cluster, &receipts).last().unwrap() < Duration::from_millis(150));
+}
+
+/// The robot cannot tell a node that answers late from a full link.
+#[tokio::test(start_paused = true)]
+async fn uploads_a_short_outage_although_the_round_trip_stays_long() {
+    let (cluster, machines) = start_slow_cluster().await;
+    let robot = machines[0].start();
+    record_for(&robot, 3 * SECOND).await;
+    cluster.set_all_node_states(HostState::Killed);
+    record_for(&robot, 5 * SECOND).await;
+    cluster.network.0.lock().extra_one_way_delay = Duration::from_millis(150);
+    cluster.set_all_node_states(HostState::Up);
+    record_for(&robot, 4 * SECOND).await;
+    assert!(robot.get_status().backlog_bytes > 0);
+    record_for(&robot, 16 * SECOND).await;
+    assert_eq!(robot.get_status().backlog_bytes, 0);
 }
