@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
+use futures::{Stream, StreamExt};
 use reqwest::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use reqwest::{Method, Url};
 use rustls::pki_types::CertificateDer;
@@ -31,6 +31,8 @@ const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const HEDGE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A health check slower than this abandons the request on that node.
 pub(crate) const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The endpoints that get a request without a health check first: as many as a shard has replicas.
+const UNCHECKED_ENDPOINT_COUNT: usize = 3;
 /// How long nodes that answer `unavailable` are retried; covers a leader election.
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 /// Overloaded nodes are retried this many times as long.
@@ -114,15 +116,19 @@ impl Endpoint {
         url
     }
 
-    /// Returns once a health check has taken longer than `health_timeout`.
+    /// Returns whether a health check ends within `health_timeout`.
     ///
-    /// A refused connection does not count: a node that is shutting down
+    /// A refused connection counts as an answer: a node that is shutting down
     /// closes its listener and still finishes its requests.
+    async fn is_responsive(&self, health_timeout: Duration) -> bool {
+        timeout(health_timeout, self.send_request(self.http.get(self.build_url("/health")))).await.is_ok()
+    }
+
+    /// Returns once a health check has taken longer than `health_timeout`.
     pub(crate) async fn wait_until_unresponsive(&self, health_timeout: Duration) {
         loop {
             sleep(HEALTH_CHECK_INTERVAL).await;
-            let health_check = self.send_request(self.http.get(self.build_url("/health")));
-            if timeout(health_timeout, health_check).await.is_err() {
+            if !self.is_responsive(health_timeout).await {
                 return;
             }
         }
@@ -276,32 +282,43 @@ impl Client {
         }
     }
 
+    /// Yields the endpoints in the order in which to try them. The first few are in the configured order. The
+    /// others come as they answer a health check, so that a partition costs one timeout and not one per node.
+    fn order_endpoints(&self) -> impl Stream<Item = usize> {
+        let (count, first_index) = (self.endpoints.len(), self.preferred_index.load(Ordering::Relaxed));
+        let indexes = (0..count).map(move |offset| (first_index + offset) % count);
+        let check = move |index: usize| async move {
+            self.endpoints[index].is_responsive(UNRESPONSIVE_TIMEOUT).await.then_some(index)
+        };
+        let checked = indexes.clone().skip(UNCHECKED_ENDPOINT_COUNT).map(check).collect::<FuturesUnordered<_>>();
+        stream::iter(indexes.take(UNCHECKED_ENDPOINT_COUNT)).chain(checked.filter_map(std::future::ready))
+    }
+
     async fn try_each_endpoint(&self, request: &Request) -> Result<Response, ApiError> {
-        let endpoint_count = self.endpoints.len();
-        let first_index = self.preferred_index.load(Ordering::Relaxed);
-        let mut indexes = (0..endpoint_count).map(|offset| (first_index + offset) % endpoint_count);
+        let mut indexes = std::pin::pin!(self.order_endpoints().fuse());
+        let mut started_index: Option<usize> = None;
         let mut attempts = FuturesUnordered::new();
         let mut failures = Vec::new();
         let mut unavailable_error = None;
         let mut first_result = None;
         loop {
-            let started_index = indexes.next();
-            if let Some(index) = started_index {
-                attempts.push(async move { (index, self.try_endpoint(index, request).await) });
-            }
-            let hedge_trigger = async {
-                match started_index {
-                    Some(index) => {
-                        let endpoint = &self.endpoints[index];
-                        endpoint.wait_until_unresponsive(HEDGE_TIMEOUT).await;
-                    }
-                    None => std::future::pending().await,
+            let choose_next = async {
+                if let Some(index) = started_index {
+                    self.endpoints[index].wait_until_unresponsive(HEDGE_TIMEOUT).await;
                 }
+                indexes.next().await
             };
             let finished = tokio::select! {
-                finished = attempts.next() => finished,
-                () = hedge_trigger => continue,
+                biased;
+                Some(finished) = attempts.next() => Some(finished),
+                Some(index) = choose_next => {
+                    attempts.push(async move { (index, self.try_endpoint(index, request).await) });
+                    started_index = Some(index);
+                    continue;
+                }
+                else => None,
             };
+            started_index = None;
             match finished {
                 None => {
                     // A node that is cut off is also idle, so its answer must not win by the others' overload.
@@ -390,10 +407,43 @@ fn build_tls_config(ca_certificate: &str) -> Result<rustls::ClientConfig, Config
         CertificateDer::from_pem_slice(ca_certificate.as_bytes()).map_err(|error| invalid(error.to_string()))?;
     let mut roots = rustls::RootCertStore::empty();
     roots.add(certificate).map_err(|error| invalid(error.to_string()))?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    Ok(rustls::ClientConfig::builder_with_provider(provider)
+    Ok(create_tls_config(roots))
+}
+
+fn create_tls_config(roots: rustls::RootCertStore) -> rustls::ClientConfig {
+    rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
         .with_protocol_versions(&[&rustls::version::TLS13])
-        .map_err(|error| invalid(error.to_string()))?
+        .expect("the provider supports TLS 1.3")
         .with_root_certificates(roots)
-        .with_no_client_auth())
+        .with_no_client_auth()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn finds_the_only_reachable_node_without_a_timeout_for_each_other() {
+        let transport: Transport = Arc::new(|request| match request.url().port() {
+            Some(50) => Box::pin(async { Ok(http::Response::new("answer").into()) }),
+            _ => Box::pin(std::future::pending()),
+        });
+        let http =
+            reqwest::Client::builder().tls_backend_preconfigured(create_tls_config(rustls::RootCertStore::empty()));
+        let http = http.build().unwrap();
+        let create_endpoint = |port| Endpoint {
+            base_url: Arc::new(parse_endpoint(&format!("https://node.example:{port}")).unwrap()),
+            http: http.clone(),
+            transport: Some(transport.clone()),
+        };
+        let client = Client {
+            endpoints: (1..=50).map(create_endpoint).collect(),
+            authorization: None,
+            preferred_index: Arc::default(),
+            retry_timeout: Duration::ZERO,
+        };
+        let start = Instant::now();
+        assert_eq!(client.fetch_bytes(&Request::get("/v1/sites")).await.unwrap(), "answer");
+        assert_eq!(start.elapsed(), (HEALTH_CHECK_INTERVAL + HEDGE_TIMEOUT) * UNCHECKED_ENDPOINT_COUNT as u32);
+    }
 }
