@@ -160,17 +160,20 @@ impl Summary {
         insert_names(&mut summary.types, decoded.list_types().map(NameHash::new));
         insert_names(&mut summary.zones, decoded.list_zones().map(NameHash::new));
         insert_names(&mut summary.subjects, decoded.get_subjects().iter().map(|name| NameHash::new(name)));
-        for entry in decoded.iter_entries() {
-            let header = &entry.header;
+        for index in 0..decoded.get_entry_count() {
+            let header = decoded.get_header(index);
             summary.flags.insert_if(header.flags.urgent, SummaryFlags::URGENT);
             summary.flags.insert_if(header.flags.retained, SummaryFlags::RETAINED);
             if header.flags.retained {
+                let entry = decoded.get_entry(index);
                 let hash =
                     NameHash::new(&[entry.event_type, crate::OriginalTimes::split_source(entry.source).0].join("\0"));
                 insert_names(&mut summary.retained_types, [hash].into_iter());
             }
             summary.bounds = BoundingBox::union(summary.bounds, header.pose.map(BoundingBox::from));
-            for citation in entry.citations.iter().filter(|citation| citation.token.hlc >= header.hlc) {
+        }
+        for (index, citation) in decoded.iter_indexed_citations() {
+            if citation.token.hlc >= decoded.get_header(index).hlc {
                 summary.note_unmerged_edge(citation.token.hlc);
             }
         }

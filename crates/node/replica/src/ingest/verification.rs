@@ -13,8 +13,9 @@ use cbb_format::{
 
 use crate::context::Context;
 
-/// Segments are decoded in groups of about this size, so that hashing finds them in the L2 cache.
-const MAX_GROUP_BYTES: usize = 192 << 10;
+/// Segments are decoded in groups of about this size, which fit in the L2 cache. A group has two segments
+/// of backlog, whose chains then advance side by side.
+const MAX_GROUP_BYTES: usize = 384 << 10;
 /// Buffers that held a larger segment are freed instead of reused.
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 

@@ -3,32 +3,23 @@
 use std::arch::asm;
 use std::arch::x86_64::*;
 
-use super::message::BLOCK_BYTES;
-use super::{ChainInput, Message, Midstate, ROUND_CONSTANTS};
+use super::message::Block;
+use super::{ChainInput, LANE_COUNT, Midstate, ROUND_CONSTANTS};
 use crate::Hash;
-
-pub const LANE_COUNT: usize = 16;
 
 /// Truth tables for `vpternlogd`.
 const XOR: i32 = 0x96;
 const CHOOSE: i32 = 0xca;
 const MAJORITY: i32 = 0xe8;
 
-/// The 64 bytes from offset `65 - n` have 0x80 at index `n - 1`, and none for `n` of 0 or 65.
-static PADDING: [u8; 129] = {
-    let mut bytes = [0; 129];
-    bytes[64] = 0x80;
-    bytes
-};
-
 pub fn is_supported() -> bool {
-    is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("bmi2")
+    is_x86_feature_detected!("avx512bw")
 }
 
 /// Adds two vectors, and hides the sum from the optimizer. LLVM otherwise reorders each round's
 /// additions into one dependent chain, which makes the rounds latency-bound.
 #[inline]
-#[target_feature(enable = "avx512bw,bmi2")]
+#[target_feature(enable = "avx512bw")]
 fn add_in_order(left: __m512i, right: __m512i) -> __m512i {
     let mut sum = _mm512_add_epi32(left, right);
     // SAFETY: the template is a comment, so it executes nothing.
@@ -38,7 +29,7 @@ fn add_in_order(left: __m512i, right: __m512i) -> __m512i {
 
 /// Runs round `16 pass + ROUND`. The roles of the state's words rotate instead of their values.
 #[inline]
-#[target_feature(enable = "avx512bw,bmi2")]
+#[target_feature(enable = "avx512bw")]
 fn run_round<const ROUND: usize>(state: &mut [__m512i; 8], schedule: &[__m512i; 16], constants: &[u32; 16]) {
     let get_index = |role: usize| (role + 16 - ROUND) % 8;
     let [a, b, c, d, e, f, g, h] = std::array::from_fn(|role| state[get_index(role)]);
@@ -63,7 +54,7 @@ fn run_round<const ROUND: usize>(state: &mut [__m512i; 8], schedule: &[__m512i; 
 
 /// Replaces schedule word `ROUND` by the one for 16 rounds later.
 #[inline]
-#[target_feature(enable = "avx512bw,bmi2")]
+#[target_feature(enable = "avx512bw")]
 fn extend_schedule<const ROUND: usize>(schedule: &mut [__m512i; 16]) {
     let (older, newer) = (schedule[(ROUND + 1) % 16], schedule[(ROUND + 14) % 16]);
     let sigma_older = _mm512_ternarylogic_epi32::<XOR>(
@@ -83,7 +74,7 @@ fn extend_schedule<const ROUND: usize>(schedule: &mut [__m512i; 16]) {
 }
 
 /// Compresses `block` into `state`, in the lanes of `active_mask`.
-#[target_feature(enable = "avx512bw,bmi2")]
+#[target_feature(enable = "avx512bw")]
 fn compress_block(state: &mut [__m512i; 8], block: &[__m512i; 16], active_mask: __mmask16) {
     let (mut working, mut schedule) = (*state, *block);
     let [extending_passes @ .., last_pass] = ROUND_CONSTANTS.as_chunks::<16>().0 else {
@@ -106,7 +97,7 @@ fn compress_block(state: &mut [__m512i; 8], block: &[__m512i; 16], active_mask: 
 
 /// Transposes the two 8 x 8 matrices of 32-bit words in the low and the high halves of `rows`.
 #[inline]
-#[target_feature(enable = "avx512bw,bmi2")]
+#[target_feature(enable = "avx512bw")]
 fn transpose_halves(rows: [__m512i; 8]) -> [__m512i; 8] {
     let (mut pairs, mut quads, mut columns) = (rows, rows, rows);
     for index in [0, 2, 4, 6] {
@@ -128,7 +119,7 @@ fn transpose_halves(rows: [__m512i; 8]) -> [__m512i; 8] {
 
 /// Converts 8 words for each lane into 8 vectors.
 #[inline]
-#[target_feature(enable = "avx512bw,bmi2")]
+#[target_feature(enable = "avx512bw")]
 fn interleave_lanes(get_words: impl Fn(usize) -> [u32; 8]) -> [__m512i; 8] {
     let mut rows = [_mm512_setzero_si512(); 8];
     for (lane, row) in rows.iter_mut().enumerate() {
@@ -142,13 +133,13 @@ fn interleave_lanes(get_words: impl Fn(usize) -> [u32; 8]) -> [__m512i; 8] {
 
 /// The inverse of [`interleave_lanes`]. Lane `n` is at `[n % 8][n / 8]`.
 #[inline]
-#[target_feature(enable = "avx512bw,bmi2")]
+#[target_feature(enable = "avx512bw")]
 fn separate_lanes(state: [__m512i; 8]) -> [[[u32; 8]; 2]; 8] {
     bytemuck::cast(transpose_halves(state))
 }
 
 #[inline]
-#[target_feature(enable = "avx512bw,bmi2")]
+#[target_feature(enable = "avx512bw")]
 fn swap_bytes<const COUNT: usize>(mut vectors: [__m512i; COUNT]) -> [__m512i; COUNT] {
     for vector in &mut vectors {
         *vector = _mm512_shuffle_epi8(*vector, _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203));
@@ -158,7 +149,7 @@ fn swap_bytes<const COUNT: usize>(mut vectors: [__m512i; COUNT]) -> [__m512i; CO
 
 /// Converts one block for each lane into the 16 words of the schedule.
 #[inline]
-#[target_feature(enable = "avx512bw,bmi2")]
+#[target_feature(enable = "avx512bw")]
 fn transpose_blocks(rows: [__m512i; LANE_COUNT]) -> [__m512i; 16] {
     let mut halves = [[_mm512_setzero_si512(); 8]; 2];
     for lane in 0..8 {
@@ -168,71 +159,28 @@ fn transpose_blocks(rows: [__m512i; LANE_COUNT]) -> [__m512i; 16] {
     swap_bytes(bytemuck::cast([transpose_halves(halves[0]), transpose_halves(halves[1])]))
 }
 
-/// Returns the 64 bytes at `offset` of the message, with the 0x80 of the padding but not the length.
-#[inline]
-#[target_feature(enable = "avx512bw,bmi2")]
-fn load_partial_block<const HEAD: usize>(message: &Message<'_, HEAD>, offset: usize) -> __m512i {
-    let end_marker = (HEAD + message.body.len() + 1).saturating_sub(offset).min(BLOCK_BYTES + 1);
-    let mut mask = _bzhi_u64(u64::MAX, end_marker.saturating_sub(1) as u32);
-    let mut row: __m512i = bytemuck::pod_read_unaligned(&PADDING[BLOCK_BYTES + 1 - end_marker..][..BLOCK_BYTES]);
-    if HEAD > 0 && offset == 0 {
-        // SAFETY: the mask selects the `HEAD` bytes of `message.head`.
-        row = unsafe { _mm512_mask_loadu_epi8(row, (1 << HEAD) - 1, message.head.as_ptr().cast()) };
-        mask &= u64::MAX << HEAD;
-    }
-    let address = message.body.as_ptr().wrapping_add(offset).wrapping_sub(HEAD);
-    // SAFETY: byte `i` is selected only if `HEAD <= offset + i < HEAD + body.len()`, which is inside
-    // `message.body`. A masked load does not access the other bytes.
-    unsafe { _mm512_mask_loadu_epi8(row, mask, address.cast()) }
-}
-
-/// Stores in `states` the state after at most `block_limit` blocks of each message whose index is
-/// in `group`, which has 1 to 16 elements.
-#[target_feature(enable = "avx512bw,bmi2")]
-pub fn compress_messages<const HEAD: usize, const IS_PADDED: bool>(
-    messages: &[Message<'_, HEAD>],
-    group: &[u32],
-    block_limit: usize,
-    states: &mut [Midstate],
-) {
-    let lanes: [&Message<'_, HEAD>; LANE_COUNT] =
-        std::array::from_fn(|lane| &messages[group[lane.min(group.len() - 1)] as usize]);
-    let lengths = lanes.map(|message| u32::try_from(HEAD + message.body.len()).expect("a message is below 4 GiB"));
-    let whole_block_count = lengths.iter().min().map_or(0, |&length| length as usize / BLOCK_BYTES);
-    let block_counts: __m512i = bytemuck::cast(lanes.map(|message| message.count_blocks::<IS_PADDED>() as u32));
-    let lengths: __m512i = bytemuck::cast(lengths);
-    let mut state = Midstate::INITIAL.words.map(|word| _mm512_set1_epi32(word as i32));
+/// Compresses up to `block_limit` blocks of each of `runs` into its element of `words`.
+#[target_feature(enable = "avx512bw")]
+pub fn compress_runs(runs: &[&[Block]; LANE_COUNT], block_limit: usize, words: &mut [[u32; 8]; LANE_COUNT]) {
+    let mut block_counts = [0; LANE_COUNT];
+    block_counts.iter_mut().zip(runs).for_each(|(count, run)| *count = run.len() as u32);
+    let mut state = interleave_lanes(|lane| words[lane]);
     for block_index in 0..block_limit {
-        let offset = block_index * BLOCK_BYTES;
         let mut rows = [_mm512_setzero_si512(); LANE_COUNT];
-        if block_index < whole_block_count && offset >= HEAD {
-            for lane in 0..LANE_COUNT {
-                // SAFETY: every lane has `whole_block_count` whole blocks, and this one starts after the head.
-                rows[lane] = unsafe { _mm512_loadu_si512(lanes[lane].body.as_ptr().add(offset - HEAD).cast()) };
-            }
-        } else {
-            for lane in 0..LANE_COUNT {
-                rows[lane] = load_partial_block(lanes[lane], offset);
-            }
+        for (row, run) in rows.iter_mut().zip(runs) {
+            *row = bytemuck::cast(*run.get(block_index).unwrap_or(&[0; _]));
         }
-        let mut block = transpose_blocks(rows);
-        let block_number = _mm512_set1_epi32(block_index as i32 + 1);
-        if IS_PADDED {
-            let final_mask = _mm512_cmpeq_epu32_mask(block_number, block_counts);
-            block[14] = _mm512_mask_srli_epi32::<29>(block[14], final_mask, lengths);
-            block[15] = _mm512_mask_slli_epi32::<3>(block[15], final_mask, lengths);
-        }
-        compress_block(&mut state, &block, _mm512_cmple_epu32_mask(block_number, block_counts));
+        let active_mask = _mm512_cmplt_epu32_mask(_mm512_set1_epi32(block_index as i32), bytemuck::cast(block_counts));
+        compress_block(&mut state, &transpose_blocks(rows), active_mask);
     }
-    let words = separate_lanes(state);
-    for (lane, &index) in group.iter().enumerate() {
-        states[index as usize].words = words[lane % 8][lane / 8];
+    for (lane, [low, high]) in separate_lanes(state).into_iter().enumerate() {
+        (words[lane], words[lane + 8]) = (low, high);
     }
 }
 
 /// Advances up to 16 `chains`, which are sorted by descending length, for as long as at least
 /// `minimum_lane_count` of them have midstates.
-#[target_feature(enable = "avx512bw,bmi2")]
+#[target_feature(enable = "avx512bw")]
 pub fn advance_chains(chains: &mut [ChainInput<'_>], minimum_lane_count: usize) {
     let Some(step_count) = chains.get(minimum_lane_count - 1).map(|chain| chain.midstates.len()) else {
         return;

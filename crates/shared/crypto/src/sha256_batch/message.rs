@@ -1,4 +1,4 @@
-//! The inputs of batched SHA-256, and their portable processing one block at a time.
+//! The inputs of batched SHA-256.
 
 use sha2::block_api::compress256;
 
@@ -10,18 +10,49 @@ const MIN_PADDING_BYTES: usize = 9;
 
 pub type Block = [u8; BLOCK_BYTES];
 
-/// The message `head || body`, which is hashed without being concatenated. `HEAD` is below 64.
+/// The message `head || body`. `HEAD` is below 64.
 #[derive(Debug, Clone, Copy)]
 pub struct Message<'a, const HEAD: usize> {
     pub head: [u8; HEAD],
     pub body: &'a [u8],
 }
 
+/// Part of one padded message. Its last two blocks only receive surplus padding.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub struct Window([Block; Self::BLOCK_COUNT + 2]);
+
+impl Window {
+    /// Sixteen windows fit in the first-level cache.
+    pub const BLOCK_COUNT: usize = 12;
+    pub const EMPTY: Self = Self([[0; BLOCK_BYTES]; _]);
+}
+
 impl<const HEAD: usize> Message<'_, HEAD> {
     #[inline]
-    pub(super) fn count_blocks<const IS_PADDED: bool>(&self) -> usize {
+    pub(super) fn count_blocks(&self) -> usize {
         const { assert!(HEAD < BLOCK_BYTES) };
-        (HEAD + self.body.len() + if IS_PADDED { MIN_PADDING_BYTES } else { 0 }).div_ceil(BLOCK_BYTES)
+        (HEAD + self.body.len() + MIN_PADDING_BYTES).div_ceil(BLOCK_BYTES)
+    }
+
+    /// Copies the padded blocks from `first_block`, which must exist, into `window`, and returns those that fit.
+    #[inline]
+    pub(super) fn copy_blocks<'a>(&self, first_block: usize, window: &'a mut Window) -> &'a [Block] {
+        let (offset, length) = (first_block * BLOCK_BYTES, HEAD + self.body.len());
+        let (bytes, start) = (window.0.as_flattened_mut(), HEAD.saturating_sub(offset));
+        bytes[..HEAD].copy_from_slice(&self.head);
+        let body = self.body.get(offset.saturating_sub(HEAD)..).unwrap_or_default();
+        let end = (start + body.len()).min(Window::BLOCK_COUNT * BLOCK_BYTES);
+        if end > start {
+            bytes[start..end].copy_from_slice(&body[..end - start]);
+        }
+        bytes[end] = if length < offset { 0 } else { 0x80 };
+        bytes[end + 1..][..BLOCK_BYTES].fill(0);
+        let block_count = self.count_blocks() - first_block;
+        if block_count <= Window::BLOCK_COUNT {
+            window.0[block_count - 1][56..].copy_from_slice(&(length as u64 * 8).to_be_bytes());
+        }
+        &window.0[..block_count.min(Window::BLOCK_COUNT)]
     }
 }
 
@@ -46,11 +77,11 @@ impl Midstate {
             u32::try_from((prefix_length + size_of::<Hash>()) * 8).expect("a prefix is below 512 MiB");
         Self { final_bit_length, ..Self::INITIAL }
     }
+}
 
-    #[inline]
-    pub(super) fn to_hash(self) -> Hash {
-        Hash(bytemuck::cast(self.words.map(u32::to_be)))
-    }
+#[inline]
+pub fn convert_to_hash(words: [u32; 8]) -> Hash {
+    Hash(bytemuck::cast(words.map(u32::to_be)))
 }
 
 /// One hash chain for [`HashBackend::finish_chains`](super::HashBackend::finish_chains), which
@@ -78,75 +109,7 @@ impl ChainInput<'_> {
             block[32] = 0x80;
             block[60..].copy_from_slice(&state.final_bit_length.to_be_bytes());
             compress256(&mut state.words, &[block]);
-            self.push_hash(state.to_hash());
+            self.push_hash(convert_to_hash(state.words));
         }
-    }
-}
-
-/// The remaining blocks of one message. Only the first block and the padded ones are copied.
-pub struct Stream<'a> {
-    pub words: [u32; 8],
-    first: Option<Block>,
-    middle: &'a [Block],
-    last: [Block; 2],
-    last_range: std::ops::Range<usize>,
-}
-
-impl<'a> Stream<'a> {
-    /// Opens `message` at block `first_block`, where the state is `words`.
-    #[inline]
-    pub fn new<const HEAD: usize, const IS_PADDED: bool>(
-        message: &Message<'a, HEAD>,
-        first_block: usize,
-        words: [u32; 8],
-    ) -> Self {
-        let length = HEAD + message.body.len();
-        let whole_count = length / BLOCK_BYTES;
-        let mut last = [[0; BLOCK_BYTES]; 2];
-        let last_bytes = last.as_flattened_mut();
-        let (mut first, mut middle) = (None, &[][..]);
-        if whole_count == 0 {
-            last_bytes[..HEAD].copy_from_slice(&message.head);
-            last_bytes[HEAD..length].copy_from_slice(message.body);
-        } else {
-            let (first_part, rest) = message.body.split_at(BLOCK_BYTES - HEAD);
-            let (blocks, remainder) = rest.as_chunks();
-            if first_block == 0 {
-                let block = first.insert([0; BLOCK_BYTES]);
-                block[..HEAD].copy_from_slice(&message.head);
-                block[HEAD..].copy_from_slice(first_part);
-            }
-            middle = blocks.get(first_block.saturating_sub(1)..).unwrap_or_default();
-            last_bytes[..remainder.len()].copy_from_slice(remainder);
-        }
-        let last_count = message.count_blocks::<IS_PADDED>() - whole_count;
-        if IS_PADDED {
-            last_bytes[length % BLOCK_BYTES] = 0x80;
-            last[last_count - 1][56..].copy_from_slice(&(length as u64 * 8).to_be_bytes());
-        }
-        Self { words, first, middle, last, last_range: first_block.saturating_sub(whole_count)..last_count }
-    }
-
-    /// Returns the remaining blocks, as three runs.
-    #[inline]
-    pub fn get_runs(&self) -> [&[Block]; 3] {
-        [self.first.as_slice(), self.middle, &self.last[self.last_range.clone()]]
-    }
-
-    /// Drops the next `block_count` blocks, which the caller has compressed into `words`.
-    #[cfg(target_arch = "x86_64")]
-    pub fn skip_blocks(&mut self, mut block_count: usize) {
-        block_count -= usize::from(block_count > 0 && self.first.take().is_some());
-        let middle_count = block_count.min(self.middle.len());
-        self.middle = &self.middle[middle_count..];
-        self.last_range.start += block_count - middle_count;
-    }
-
-    /// Returns the state after the remaining blocks.
-    #[inline]
-    pub fn finish_portably(&self) -> [u32; 8] {
-        let mut words = self.words;
-        self.get_runs().into_iter().filter(|run| !run.is_empty()).for_each(|run| compress256(&mut words, run));
-        words
     }
 }

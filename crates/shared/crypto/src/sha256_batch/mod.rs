@@ -10,10 +10,15 @@ mod message;
 #[cfg(target_arch = "x86_64")]
 mod sha_ni;
 
+use std::cmp::Reverse;
+
+use sha2::block_api::compress256;
+
 use crate::Hash;
-use message::Stream;
+use message::{BLOCK_BYTES, Block, Window, convert_to_hash};
 pub use message::{ChainInput, Message, Midstate};
 
+const LANE_COUNT: usize = 16;
 /// Messages with at least this many blocks share the first bucket of the counting sort.
 const BUCKET_COUNT: usize = 64;
 
@@ -44,41 +49,59 @@ impl HashBackend {
 
     /// Returns the SHA-256 digest of each message.
     pub fn hash_messages<const HEAD: usize>(self, messages: &[Message<'_, HEAD>]) -> Vec<Hash> {
-        let mut states = vec![Midstate::INITIAL; messages.len()];
-        self.compress_messages::<HEAD, true>(messages, &mut states);
-        states.iter().map(|state| state.to_hash()).collect()
+        let (mut hashes, mut windows) = (vec![Hash::ZERO; messages.len()], [Window::EMPTY; LANE_COUNT]);
+        for group in sort_by_descending_length(messages, Message::count_blocks).chunks(LANE_COUNT) {
+            let mut words = [Midstate::INITIAL.words; LANE_COUNT];
+            for first_block in (0..messages[group[0] as usize].count_blocks()).step_by(Window::BLOCK_COUNT) {
+                let mut runs = [&[][..]; LANE_COUNT];
+                for ((&index, window), run) in group.iter().zip(&mut windows).zip(&mut runs) {
+                    if first_block < messages[index as usize].count_blocks() {
+                        *run = messages[index as usize].copy_blocks(first_block, window);
+                    }
+                }
+                self.compress_runs(runs, &mut words);
+            }
+            group.iter().zip(words).for_each(|(&index, words)| hashes[index as usize] = convert_to_hash(words));
+        }
+        hashes
     }
 
     /// Appends the state after each prefix to `midstates`.
     ///
     /// # Panics
     /// If the length of a prefix is not a multiple of 64.
-    pub fn compress_prefixes(self, prefixes: &[Message<'_, 0>], midstates: &mut Vec<Midstate>) {
+    pub fn compress_prefixes(self, prefixes: &[&[u8]], midstates: &mut Vec<Midstate>) {
         let start = midstates.len();
-        midstates.extend(prefixes.iter().map(|prefix| Midstate::start_prefix(prefix.body.len())));
-        self.compress_messages::<0, false>(prefixes, &mut midstates[start..]);
+        midstates.extend(prefixes.iter().map(|prefix| Midstate::start_prefix(prefix.len())));
+        for group in sort_by_descending_length(prefixes, |prefix| prefix.len() / BLOCK_BYTES).chunks(LANE_COUNT) {
+            let (mut runs, mut words) = ([&[][..]; LANE_COUNT], [Midstate::INITIAL.words; LANE_COUNT]);
+            group.iter().zip(&mut runs).for_each(|(&index, run)| *run = prefixes[index as usize].as_chunks().0);
+            self.compress_runs(runs, &mut words);
+            group.iter().zip(words).for_each(|(&index, words)| midstates[start + index as usize].words = words);
+        }
     }
 
     /// For each midstate of each chain, appends `SHA-256(prefix || previous hash)` to the chain's
     /// `hashes`. Each step depends on the one before, so the chains advance side by side.
     pub fn finish_chains(self, chains: &mut [ChainInput<'_>]) {
-        chains.sort_unstable_by_key(|chain| std::cmp::Reverse(chain.midstates.len()));
+        chains.sort_unstable_by_key(|chain| Reverse(chain.midstates.len()));
         chains.iter_mut().for_each(|chain| chain.hashes.reserve(chain.midstates.len()));
         #[cfg(target_arch = "x86_64")]
         if self.has_avx512 {
-            for group in chains.chunks_mut(avx512::LANE_COUNT) {
+            for group in chains.chunks_mut(LANE_COUNT) {
                 // SAFETY: `has_avx512` is set only after the features were detected.
                 unsafe { avx512::advance_chains(group, self.get_minimum_lane_count()) };
             }
         }
-        for chain in chains {
-            #[cfg(target_arch = "x86_64")]
-            if self.has_sha_ni {
-                // SAFETY: `has_sha_ni` is set only after the features were detected.
-                unsafe { sha_ni::finish_chain(chain) };
+        #[cfg(target_arch = "x86_64")]
+        if self.has_sha_ni {
+            // SAFETY: `has_sha_ni` is set only after the features were detected.
+            unsafe {
+                chains.as_chunks_mut::<2>().0.iter_mut().for_each(|pair| sha_ni::advance_chains(pair));
+                chains.as_chunks_mut::<1>().0.iter_mut().for_each(|chain| sha_ni::advance_chains(chain));
             }
-            chain.finish_portably();
         }
+        chains.iter_mut().for_each(ChainInput::finish_portably);
     }
 
     /// Returns the number of active lanes below which one message at a time is faster.
@@ -87,50 +110,41 @@ impl HashBackend {
         if self.has_sha_ni { 5 } else { 2 }
     }
 
-    fn compress_messages<const HEAD: usize, const IS_PADDED: bool>(
-        self,
-        messages: &[Message<'_, HEAD>],
-        states: &mut [Midstate],
-    ) {
-        let order = sort_by_descending_length::<HEAD, IS_PADDED>(messages);
-        for group in order.chunks(16) {
+    /// Compresses each of `runs`, which are sorted by descending length, into its element of `words`.
+    #[inline]
+    fn compress_runs(self, runs: [&[Block]; LANE_COUNT], words: &mut [[u32; 8]; LANE_COUNT]) {
+        #[cfg_attr(not(target_arch = "x86_64"), expect(unused_mut))]
+        let mut first_block = 0;
+        #[cfg(target_arch = "x86_64")]
+        if self.has_avx512 && !runs[self.get_minimum_lane_count() - 1].is_empty() {
+            first_block = runs[self.get_minimum_lane_count() - 1].len();
+            // SAFETY: `has_avx512` is set only after the features were detected.
+            unsafe { avx512::compress_runs(&runs, first_block, words) };
+        }
+        let pairs = runs.as_chunks::<2>().0.iter().zip(words.as_chunks_mut::<2>().0);
+        for (pair, words) in pairs.take_while(|(pair, _)| pair[0].len() > first_block) {
             #[cfg_attr(not(target_arch = "x86_64"), expect(unused_mut))]
-            let mut first_block = 0;
+            let mut pair = pair.map(|run| run.get(first_block..).unwrap_or_default());
             #[cfg(target_arch = "x86_64")]
-            if self.has_avx512 && group.len() >= self.get_minimum_lane_count() {
-                first_block += messages[group[self.get_minimum_lane_count() - 1] as usize].count_blocks::<IS_PADDED>();
-                // SAFETY: `has_avx512` is set only after the features were detected.
-                unsafe { avx512::compress_messages::<HEAD, IS_PADDED>(messages, group, first_block, states) };
+            if self.has_sha_ni {
+                // SAFETY: `has_sha_ni` is set only after the features were detected.
+                unsafe { sha_ni::compress_pair(pair, words) };
+                pair = [&pair[0][pair[1].len()..], &[]];
             }
-            let unfinished_count =
-                group.partition_point(|&index| messages[index as usize].count_blocks::<IS_PADDED>() > first_block);
-            for pair in group[..unfinished_count].chunks(2) {
-                let open_stream = |index: u32| {
-                    Stream::new::<HEAD, IS_PADDED>(&messages[index as usize], first_block, states[index as usize].words)
-                };
-                let (mut longer, mut shorter) = (open_stream(pair[0]), pair.get(1).copied().map(open_stream));
-                #[cfg(target_arch = "x86_64")]
-                if self.has_sha_ni
-                    && let Some(shorter) = &mut shorter
-                {
-                    // SAFETY: `has_sha_ni` is set only after the features were detected.
-                    unsafe { sha_ni::compress_pair(&mut longer, shorter) };
-                }
-                for (stream, &index) in [Some(&mut longer), shorter.as_mut()].into_iter().flatten().zip(pair) {
-                    states[index as usize].words = stream.finish_portably();
-                }
-            }
+            pair.into_iter()
+                .zip(words)
+                .filter(|(run, _)| !run.is_empty())
+                .for_each(|(run, words)| compress256(words, run));
         }
     }
 }
 
 /// Returns the indexes of `messages`, by descending number of blocks.
-fn sort_by_descending_length<const HEAD: usize, const IS_PADDED: bool>(messages: &[Message<'_, HEAD>]) -> Vec<u32> {
-    let get_bucket =
-        |message: &Message<'_, HEAD>| (BUCKET_COUNT - 1).saturating_sub(message.count_blocks::<IS_PADDED>());
-    if messages.is_sorted_by_key(|message| std::cmp::Reverse(message.count_blocks::<IS_PADDED>())) {
+fn sort_by_descending_length<T>(messages: &[T], count_blocks: impl Fn(&T) -> usize) -> Vec<u32> {
+    if messages.is_sorted_by_key(|message| Reverse(count_blocks(message))) {
         return (0..messages.len() as u32).collect();
     }
+    let get_bucket = |message: &T| (BUCKET_COUNT - 1).saturating_sub(count_blocks(message));
     let mut offsets = [0u32; BUCKET_COUNT];
     messages.iter().for_each(|message| offsets[get_bucket(message)] += 1);
     let long_count = offsets[0] as usize;
@@ -141,7 +155,7 @@ fn sort_by_descending_length<const HEAD: usize, const IS_PADDED: bool>(messages:
         order[*offset as usize] = index;
         *offset += 1;
     }
-    order[..long_count].sort_unstable_by_key(|&index| std::cmp::Reverse(messages[index as usize].body.len()));
+    order[..long_count].sort_unstable_by_key(|&index| Reverse(count_blocks(&messages[index as usize])));
     order
 }
 

@@ -3,7 +3,7 @@
 
 use std::arch::x86_64::*;
 
-use super::message::{Block, Stream};
+use super::message::Block;
 use super::{ChainInput, ROUND_CONSTANTS};
 use crate::Hash;
 
@@ -63,52 +63,46 @@ fn run_rounds<const STREAMS: usize, const QUAD: usize>(
     }
 }
 
-#[inline]
-#[target_feature(enable = "sha,ssse3")]
-fn compress_blocks<const STREAMS: usize>(
-    initial: [State; STREAMS],
-    mut schedules: [[__m128i; 4]; STREAMS],
-) -> [State; STREAMS] {
-    let mut states = initial;
-    macro_rules! run_quads {
-        ($($quad:literal)*) => { $(run_rounds::<STREAMS, $quad>(&mut states, &mut schedules);)* };
-    }
-    run_quads!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
-    for (state, initial) in states.iter_mut().zip(initial) {
-        *state = [_mm_add_epi32(state[0], initial[0]), _mm_add_epi32(state[1], initial[1])];
-    }
-    states
+/// Compresses one block into each of `$states`. As a function, this is not inlined, and passes its vectors in memory.
+macro_rules! compress_blocks {
+    ($states:ident, $schedules:expr) => { compress_blocks!($states, $schedules, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15) };
+    ($states:ident, $schedules:expr, $($quad:literal)*) => {
+        let (initial, mut schedules) = ($states, $schedules);
+        $(run_rounds::<_, $quad>(&mut $states, &mut schedules);)*
+        for (state, initial) in $states.iter_mut().zip(initial) {
+            *state = [_mm_add_epi32(state[0], initial[0]), _mm_add_epi32(state[1], initial[1])];
+        }
+    };
 }
 
-/// Advances both streams until one of them ends.
+/// Compresses each of `runs`, which have equal lengths, into its element of `words`.
 #[target_feature(enable = "sha,ssse3")]
-pub fn compress_pair<'a>(left: &mut Stream<'a>, right: &mut Stream<'a>) {
-    let mut states = [load_state(left.words), load_state(right.words)];
+pub fn compress_pair(runs: [&[Block]; 2], words: &mut [[u32; 8]; 2]) {
+    let mut states = [load_state(words[0]), load_state(words[1])];
     let load_block = |block: &Block| swap_bytes::<4>(bytemuck::cast(*block));
-    let mut block_count = 0;
-    for (left_block, right_block) in left.get_runs().into_iter().flatten().zip(right.get_runs().into_iter().flatten()) {
-        states = compress_blocks(states, [load_block(left_block), load_block(right_block)]);
-        block_count += 1;
+    for (left, right) in runs[0].iter().zip(runs[1]) {
+        compress_blocks!(states, [load_block(left), load_block(right)]);
     }
-    for (stream, state) in [left, right].into_iter().zip(states) {
-        stream.words = bytemuck::cast(unload_state(state));
-        stream.skip_blocks(block_count);
-    }
+    *words = bytemuck::cast([unload_state(states[0]), unload_state(states[1])]);
 }
 
-/// Computes all remaining hashes of `chain`. The previous hash stays in registers.
+/// Advances `chains` side by side until one of them ends. The previous hashes stay in registers.
 #[target_feature(enable = "sha,ssse3")]
-pub fn finish_chain(chain: &mut ChainInput<'_>) {
-    let mut previous_words = swap_bytes::<2>(bytemuck::cast(chain.previous_hash.0));
-    for midstate in chain.midstates {
-        let schedule = [
-            previous_words[0],
-            previous_words[1],
-            _mm_set_epi32(0, 0, 0, i32::MIN),
-            _mm_set_epi32(midstate.final_bit_length as i32, 0, 0, 0),
-        ];
-        let [state] = compress_blocks([load_state(midstate.words)], [schedule]);
-        previous_words = unload_state(state);
-        chain.push_hash(Hash(bytemuck::cast(swap_bytes(previous_words))));
+pub fn advance_chains<const STREAMS: usize>(chains: &mut [ChainInput<'_>; STREAMS]) {
+    let mut previous_words = chains.each_ref().map(|chain| swap_bytes::<2>(bytemuck::cast(chain.previous_hash.0)));
+    for _ in 0..chains.iter().map(|chain| chain.midstates.len()).min().unwrap_or(0) {
+        let zero = _mm_setzero_si128();
+        let (mut states, mut schedules) = ([[zero; 2]; STREAMS], [[zero; 4]; STREAMS]);
+        for index in 0..STREAMS {
+            let (midstate, [low, high]) = (&chains[index].midstates[0], previous_words[index]);
+            let length = _mm_set_epi32(midstate.final_bit_length as i32, 0, 0, 0);
+            (states[index], schedules[index]) =
+                (load_state(midstate.words), [low, high, _mm_set_epi32(0, 0, 0, i32::MIN), length]);
+        }
+        compress_blocks!(states, schedules);
+        for index in 0..STREAMS {
+            previous_words[index] = unload_state(states[index]);
+            chains[index].push_hash(Hash(bytemuck::cast(swap_bytes(previous_words[index]))));
+        }
     }
 }

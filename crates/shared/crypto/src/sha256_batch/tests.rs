@@ -10,7 +10,7 @@ fn generate_bytes(length: usize) -> Vec<u8> {
 /// Returns batches of lengths: every length around the padding boundaries, equal lengths in every
 /// group size, and heavy-tailed lengths.
 fn list_length_batches() -> Vec<Vec<usize>> {
-    let mut batches = vec![(0..400).collect()];
+    let mut batches = vec![(0..1700).collect()];
     batches.extend((0..200).map(|length| vec![length; length % 35]));
     for (batch_size, random_bytes) in generate_bytes(60 * 120).chunks(120).enumerate() {
         batches.push(
@@ -49,12 +49,8 @@ fn messages_of_uneven_lengths_match_the_reference() {
 #[test]
 fn chains_of_uneven_lengths_match_the_reference() {
     let bytes = generate_bytes(8192);
-    let prefixes: Vec<_> = (0..300)
-        .map(|index| Message {
-            head: [],
-            body: &bytes[index..][..64 * usize::from(bytes[index] % 5 + bytes[index] / 250 * 90)],
-        })
-        .collect();
+    let prefixes: Vec<_> =
+        (0..300).map(|index| &bytes[index..][..64 * usize::from(bytes[index] % 5 + bytes[index] / 250 * 90)]).collect();
     for backend in HashBackend::list_supported() {
         let mut midstates = Vec::new();
         prefixes.chunks(37).for_each(|batch| backend.compress_prefixes(batch, &mut midstates));
@@ -68,8 +64,8 @@ fn chains_of_uneven_lengths_match_the_reference() {
             };
             backend.finish_chains(&mut outputs.iter_mut().enumerate().map(build_chain).collect::<Vec<_>>());
             for (chain, actual) in outputs.iter().enumerate() {
-                let hash_next = |hash: &mut Hash, prefix: &Message<'_, 0>| {
-                    *hash = sha256(&[prefix.body, &hash.0]);
+                let hash_next = |hash: &mut Hash, prefix: &&[u8]| {
+                    *hash = sha256(&[prefix, &hash.0]);
                     Some(*hash)
                 };
                 let expected: Vec<Hash> =

@@ -26,8 +26,8 @@ pub(super) fn compute_midstates(segments: &[&DecodedSegment], midstates: &mut Ve
     let mut prefix_ends = Vec::with_capacity(entry_count.min(PREFIX_RUN_BYTES / 128 + LANE_COUNT));
     let mut flush_prefixes = |prefixes: &mut Vec<u8>, prefix_ends: &mut Vec<usize>| {
         let mut start = 0;
-        let build_message = |end| Message { head: [], body: &prefixes[std::mem::replace(&mut start, end)..end] };
-        backend.compress_prefixes(&prefix_ends.drain(..).map(build_message).collect::<Vec<_>>(), midstates);
+        let get_prefix = |end| &prefixes[std::mem::replace(&mut start, end)..end];
+        backend.compress_prefixes(&prefix_ends.drain(..).map(get_prefix).collect::<Vec<_>>(), midstates);
         prefixes.clear();
     };
     for segment in segments {
@@ -48,13 +48,12 @@ pub(super) fn compute_midstates(segments: &[&DecodedSegment], midstates: &mut Ve
 
 /// Returns the salted digest of each payload that is not redacted.
 fn compute_payload_digests(backend: HashBackend, segments: &[&DecodedSegment], entry_count: usize) -> Vec<Hash> {
-    let mut salt_inputs = Vec::with_capacity(entry_count);
+    let mut salt_messages = Vec::with_capacity(entry_count);
     for row in segments.iter().flat_map(|segment| &segment.rows) {
         if let Disclosure::Seeded(seed) = row.disclosure {
-            salt_inputs.push(seed.build_salt_input(row.header.sequence));
+            salt_messages.push(Message { head: seed.build_salt_input(row.header.sequence), body: &[] });
         }
     }
-    let salt_messages: Vec<_> = salt_inputs.iter().map(|input| Message { head: [], body: input }).collect();
     let mut salt_digests = backend.hash_messages(&salt_messages).into_iter();
 
     let mut messages: Vec<Message<'_, PAYLOAD_HEAD_BYTES>> = Vec::with_capacity(entry_count);

@@ -74,6 +74,9 @@ impl DecodedSegment {
     }
 
     fn decode_system_events(&mut self) -> Result<(), FormatError> {
+        if self.list_types().all(|name| !name.is_empty() && system::is_redactable_type(name)) {
+            return Ok(());
+        }
         if self.list_types().any(str::is_empty) {
             return Err(FormatError::malformed("type", "it is empty"));
         }
