@@ -23,6 +23,9 @@ use crate::write_queue::{LIVE_WRITER, QueuedRecord, WRITER_COUNT};
 /// A write-ahead log of this age has two full blocks of each stream. It is then closed at a sixth of
 /// its limit, because fresh memory and fresh disk blocks cost more than recycled ones.
 const FULL_BLOCKS_AGE: Duration = Duration::from_millis(6200);
+/// A bulk record of this size starts a block. The index has only a block's last seal, and the transparency
+/// log needs that of every such record.
+const MIN_SEPARATE_RECORD_BYTES: usize = 24 << 10;
 /// A live commit that takes this long is logged.
 const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(150);
 
@@ -236,6 +239,8 @@ impl LogWriter {
 fn join_blocks(batch: &mut Vec<QueuedRecord>) -> Vec<ChainRange> {
     batch.sort_by_cached_key(|it| (it.block.summary.stream, it.block.layer, it.block.summary.range.sequences));
     let ranges = batch.iter().map(|record| record.block.summary.range).collect();
-    batch.dedup_by(|next, record| record.block.try_append(&mut next.block));
+    batch.dedup_by(|next, record| {
+        next.block.length < MIN_SEPARATE_RECORD_BYTES && record.block.try_append(&mut next.block)
+    });
     ranges
 }
