@@ -25,14 +25,14 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection waits for its key to reach this node's copy of the registry.
 const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection is not read while this many of its bytes are unanswered.
-const MAX_UNANSWERED_BYTES: usize = 8 << 20;
+const MAX_UNANSWERED_BYTES: usize = MAX_WINDOW_BYTES;
 /// A frame up to this size is read without reserving memory first.
 const MAX_UNRESERVED_FRAME_BYTES: usize = 16 << 10;
 /// How long a backlog connection keeps its credit while others wait.
 const TURN_DURATION: Duration = Duration::from_secs(5);
 const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_WINDOW_BYTES: usize = 256 << 10;
-const MAX_WINDOW_BYTES: usize = 4 << 20;
+const MAX_WINDOW_BYTES: usize = 16 << 20;
 
 pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnection) {
     let RobotConnection { stream, public_key, remote_address } = connection;

@@ -29,7 +29,8 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
-const MAX_UNANSWERED_BYTES: usize = 4 << 20;
+/// An answer takes a round trip and up to 100 ms in the nodes, so this allows about a gigabit per second.
+const MAX_UNANSWERED_BYTES: usize = 16 << 20;
 /// Small segments are limited by their number, since each costs a node a signature check.
 const MAX_UNANSWERED_SEGMENTS: usize = 256;
 
