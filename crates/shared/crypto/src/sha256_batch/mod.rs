@@ -10,6 +10,7 @@ mod message;
 #[cfg(target_arch = "x86_64")]
 mod sha_ni;
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 
 use sha2::block_api::compress256;
@@ -49,7 +50,9 @@ impl HashBackend {
 
     /// Returns the SHA-256 digest of each message.
     pub fn hash_messages<const HEAD: usize>(self, messages: &[Message<'_, HEAD>]) -> Vec<Hash> {
-        let (mut hashes, mut windows) = (vec![Hash::ZERO; messages.len()], [Window::EMPTY; LANE_COUNT]);
+        thread_local!(static WINDOWS: Cell<Vec<Window>> = const { Cell::new(Vec::new()) });
+        let (mut hashes, mut windows) = (vec![Hash::ZERO; messages.len()], WINDOWS.take());
+        windows.resize_with(LANE_COUNT, || Window::EMPTY);
         for group in sort_by_descending_length(messages, Message::count_blocks).chunks(LANE_COUNT) {
             let mut words = [Midstate::INITIAL.words; LANE_COUNT];
             for first_block in (0..messages[group[0] as usize].count_blocks()).step_by(Window::BLOCK_COUNT) {
@@ -63,6 +66,7 @@ impl HashBackend {
             }
             group.iter().zip(words).for_each(|(&index, words)| hashes[index as usize] = convert_to_hash(words));
         }
+        WINDOWS.set(windows);
         hashes
     }
 
