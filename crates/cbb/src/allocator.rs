@@ -10,6 +10,8 @@ use tikv_jemalloc_sys::extent_hooks_t;
 /// Above this resident size, a node returns its freed pages to the kernel.
 const PURGE_THRESHOLD_BYTES: u64 = 1536 << 20;
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
+/// A node that is further than this from the threshold is checked less often.
+const GROWTH_BYTES_PER_INTERVAL: u64 = 100 << 20;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -87,13 +89,15 @@ pub fn release_executable_pages() {
 pub fn limit_page_retention() -> std::io::Result<()> {
     let purge_when_large = || {
         loop {
-            std::thread::sleep(PURGE_INTERVAL);
-            if cbb_server::process::read_memory_bytes("VmRSS") > PURGE_THRESHOLD_BYTES {
+            let resident_bytes = cbb_server::process::read_memory_bytes("VmRSS");
+            if resident_bytes > PURGE_THRESHOLD_BYTES {
                 // SAFETY: this command takes and returns no value. Index 4096 means all arenas.
                 unsafe {
                     tikv_jemalloc_sys::mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0)
                 };
             }
+            let headroom_bytes = PURGE_THRESHOLD_BYTES.saturating_sub(resident_bytes);
+            std::thread::sleep(PURGE_INTERVAL * (1 + headroom_bytes / GROWTH_BYTES_PER_INTERVAL) as u32);
         }
     };
     std::thread::Builder::new().name("cbb-allocator".into()).spawn(purge_when_large).map(drop)
