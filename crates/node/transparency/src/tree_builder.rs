@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::{ControlState, History};
-use cbb_format::{Seal, Segment, SequenceRange, SequenceSet, ShardId, StreamKey};
+use cbb_format::{Seal, Segment, SequenceRange, SequenceSet, ShardId, StreamKey, Summary};
 use cbb_platform::WorkClass;
 use cbb_storage::{StoreError, StreamStatus};
 use futures::{StreamExt, stream};
@@ -29,7 +29,9 @@ const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(250);
 const PRIMARY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the size of a record. A shard with more work builds the next tree without a pause.
 const MAX_TREE_LEAVES: usize = 16_384;
-const MAX_METADATA_BYTES_PER_STREAM: usize = 1 << 20;
+/// A tree takes a round of the log whatever its size, so this sets how fast one robot's backlog is logged.
+const MAX_RECORDS_PER_STREAM: usize = 2048;
+const METADATA_PAGE_BYTES: usize = 1 << 20;
 /// Bounds the reads for a robot that changes zones constantly. Its earlier zone intervals share one leaf.
 const MAX_ZONE_INTERVALS_PER_LEAF: usize = 16;
 const MAX_CONCURRENT_READS: usize = 8;
@@ -216,17 +218,20 @@ async fn read_leaves(
     held: BranchLevels,
     mut sequences: SequenceSet,
 ) -> Result<StreamProgress, StoreError> {
-    let (mut summaries, mut remaining_bytes, mut next_sequence) = (Vec::new(), MAX_METADATA_BYTES_PER_STREAM, None);
+    let (mut summaries, mut next_sequence) = (Vec::new(), None);
     for &range in sequences.get_ranges() {
-        if remaining_bytes == 0 || next_sequence.is_some() {
-            next_sequence.get_or_insert(range.first);
+        next_sequence = Some(range.first);
+        while let Some(first) = next_sequence.filter(|_| summaries.len() < MAX_RECORDS_PER_STREAM) {
+            let unread = SequenceRange::new(first, range.last);
+            let page = context.store.read_metadata(&status.key, unread, METADATA_PAGE_BYTES).await?;
+            next_sequence = page.next_sequence;
+            // A record that overlaps two pages is in both.
+            let is_new = |summary: &Summary| first == range.first || summary.range.sequences.first >= first;
+            summaries.extend(page.records.into_iter().map(|record| record.summary).filter(is_new));
+        }
+        if next_sequence.is_some() {
             break;
         }
-        let page = context.store.read_metadata(&status.key, range, remaining_bytes).await?;
-        remaining_bytes =
-            remaining_bytes.saturating_sub(page.records.iter().map(|record| record.get_bytes().len()).sum());
-        next_sequence = page.next_sequence;
-        summaries.extend(page.records.into_iter().map(|record| record.summary));
     }
     if let Some(next_sequence) = next_sequence {
         sequences.remove(SequenceRange::new(next_sequence, u64::MAX));
