@@ -8,6 +8,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::get_event_loop_index;
+use crate::ring_socket::RingSocket;
 
 /// Tokio reports a socket's readiness on the runtime that created it. This socket registers itself
 /// again when an event loop first polls it, so that its frames no longer wake that runtime.
@@ -15,11 +16,20 @@ pub(crate) struct AcceptedSocket {
     /// `None` after a failed registration.
     stream: Option<TcpStream>,
     is_on_event_loop: bool,
+    ring_socket: Option<RingSocket>,
 }
 
 impl AcceptedSocket {
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), is_on_event_loop: false }
+        Self { stream: Some(stream), is_on_event_loop: false, ring_socket: None }
+    }
+
+    fn get_ring_socket(&mut self) -> io::Result<Option<&RingSocket>> {
+        let is_moving = !self.is_on_event_loop && get_event_loop_index().is_some();
+        if let Some(stream) = self.stream.take_if(|_| is_moving && RingSocket::is_enabled()) {
+            (self.ring_socket, self.is_on_event_loop) = (Some(RingSocket::new(stream.into_std()?)?), true);
+        }
+        Ok(self.ring_socket.as_ref())
     }
 
     fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
@@ -32,13 +42,21 @@ impl AcceptedSocket {
 
 impl AsyncRead for AcceptedSocket {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, output: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        self.get_mut().get_stream()?.poll_read(context, output)
+        let this = self.get_mut();
+        match this.get_ring_socket()? {
+            Some(socket) => socket.poll_read(context, output),
+            None => this.get_stream()?.poll_read(context, output),
+        }
     }
 }
 
 impl AsyncWrite for AcceptedSocket {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.get_mut().get_stream()?.poll_write(context, bytes)
+        let this = self.get_mut();
+        match this.get_ring_socket()? {
+            Some(socket) => socket.poll_write(context, &[IoSlice::new(bytes)]),
+            None => this.get_stream()?.poll_write(context, bytes),
+        }
     }
 
     fn poll_write_vectored(
@@ -46,7 +64,11 @@ impl AsyncWrite for AcceptedSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.get_mut().get_stream()?.poll_write_vectored(context, slices)
+        let this = self.get_mut();
+        match this.get_ring_socket()? {
+            Some(socket) => socket.poll_write(context, slices),
+            None => this.get_stream()?.poll_write_vectored(context, slices),
+        }
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -54,7 +76,8 @@ impl AsyncWrite for AcceptedSocket {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.get_mut().get_stream()?.poll_flush(context)
+        let this = self.get_mut();
+        if this.get_ring_socket()?.is_some() { Poll::Ready(Ok(())) } else { this.get_stream()?.poll_flush(context) }
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
