@@ -8,7 +8,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::get_event_loop_index;
-use crate::ring_socket::RingSocket;
 
 /// Tokio reports a socket's readiness on the runtime that created it. This socket registers itself
 /// again when an event loop first polls it, so that its frames no longer wake that runtime.
@@ -16,20 +15,11 @@ pub(crate) struct AcceptedSocket {
     /// `None` after a failed registration.
     stream: Option<TcpStream>,
     is_on_event_loop: bool,
-    ring_socket: Option<RingSocket>,
 }
 
 impl AcceptedSocket {
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), is_on_event_loop: false, ring_socket: None }
-    }
-
-    fn get_ring_socket(&mut self) -> io::Result<Option<&RingSocket>> {
-        let is_moving = !self.is_on_event_loop && get_event_loop_index().is_some();
-        if let Some(stream) = self.stream.take_if(|_| is_moving && RingSocket::is_enabled()) {
-            (self.ring_socket, self.is_on_event_loop) = (Some(RingSocket::new(stream.into_std()?)?), true);
-        }
-        Ok(self.ring_socket.as_ref())
+        Self { stream: Some(stream), is_on_event_loop: false }
     }
 
     fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
@@ -42,21 +32,13 @@ impl AcceptedSocket {
 
 impl AsyncRead for AcceptedSocket {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, output: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let this = self.get_mut();
-        match this.get_ring_socket()? {
-            Some(socket) => socket.poll_read(context, output),
-            None => this.get_stream()?.poll_read(context, output),
-        }
+        self.get_mut().get_stream()?.poll_read(context, output)
     }
 }
 
 impl AsyncWrite for AcceptedSocket {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let this = self.get_mut();
-        match this.get_ring_socket()? {
-            Some(socket) => socket.poll_write(context, &[IoSlice::new(bytes)]),
-            None => this.get_stream()?.poll_write(context, bytes),
-        }
+        self.get_mut().get_stream()?.poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -64,11 +46,7 @@ impl AsyncWrite for AcceptedSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let this = self.get_mut();
-        match this.get_ring_socket()? {
-            Some(socket) => socket.poll_write(context, slices),
-            None => this.get_stream()?.poll_write_vectored(context, slices),
-        }
+        self.get_mut().get_stream()?.poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -76,8 +54,7 @@ impl AsyncWrite for AcceptedSocket {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let this = self.get_mut();
-        if this.get_ring_socket()?.is_some() { Poll::Ready(Ok(())) } else { this.get_stream()?.poll_flush(context) }
+        self.get_mut().get_stream()?.poll_flush(context)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

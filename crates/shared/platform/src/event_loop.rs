@@ -75,7 +75,6 @@ pub fn get_event_loop_index() -> Option<usize> {
 pub fn configure_event_loop(wake_interval: Duration) -> Builder {
     let mut builder = Builder::new_current_thread();
     builder.enable_all().on_thread_park(move || {
-        crate::ring_socket::submit_operations();
         std::thread::sleep(wake_interval.saturating_sub(LAST_WAKE_TIME.get().elapsed()));
         LAST_WAKE_TIME.set(Instant::now());
     });

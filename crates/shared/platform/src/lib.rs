@@ -12,7 +12,6 @@ mod file_system;
 mod idle_connections;
 mod memory_file_system;
 mod network;
-mod ring_socket;
 mod system_file_system;
 mod task_group;
 mod thread;
@@ -32,7 +31,6 @@ pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode, is_media_
 pub use idle_connections::{ConnectionLimit, ConnectionTable, CountedConnection};
 pub use memory_file_system::{DiskFaults, MemoryFileSystem};
 pub use network::{BoxedStream, Listener, Network, Stream, TcpNetwork};
-pub use ring_socket::ROBOT_CONNECTION;
 pub use system_file_system::SystemFileSystem;
 pub use task_group::TaskGroup;
 

@@ -44,7 +44,7 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
     let kind = if lane == Lane::Live { EventLoopKind::Live } else { EventLoopKind::BacklogUploads };
     let session = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
     let connection = Connection::new(context.clone(), session, robot.get_site());
-    let serving = async move {
+    context.tasks.spawn_on(&context.platform.executor.select_event_loop(kind), async move {
         let Connection { context, session, .. } = &connection;
         context.ingest.sessions.insert(session.clone());
         session.update_placement(&context.control.get_state());
@@ -57,12 +57,7 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
         };
         context.ingest.sessions.remove(session);
         close_connection(writer, &error, &remote_address).await;
-    };
-    let event_loop = context.platform.executor.select_event_loop(kind);
-    match lane {
-        Lane::Live => context.tasks.spawn_on(&event_loop, cbb_platform::ROBOT_CONNECTION.scope((), serving)),
-        Lane::Backlog => context.tasks.spawn_on(&event_loop, serving),
-    }
+    });
 }
 
 async fn close_connection(mut writer: Writer, error: &io::Error, remote_address: &str) {
