@@ -116,7 +116,8 @@ async fn serve_until_signal(platform: Platform, config: NodeConfig, identity: No
         api_address = %config.http.listen_address,
         "starting"
     );
-    let server = HttpServer::bind(&config.http, &identity).await?;
+    let runtime = platform.executor.select_event_loop(cbb_platform::EventLoopKind::Transfers);
+    let server = HttpServer::bind(&config.http, &identity, runtime).await?;
     let node: Arc<Node> = tokio::select! {
         node = Node::start(platform, config, identity) => node?,
         () = wait_for_signal() => return Ok(ExitStatus::Success),

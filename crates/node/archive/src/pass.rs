@@ -247,6 +247,8 @@ impl Context {
             return Ok((self.delete_extent(unit, summary).await?, None));
         }
         let sequences = SequenceRange { first, ..unit.sequences };
+        let _permit =
+            self.platform.scheduler.transfers.acquire((cbb_platform::WorkClass::Background, 0), PAGE_BYTES).await;
         let mut records = (self.store.read_branch(&unit.stream, unit.branch, sequences, PAGE_BYTES).await?).records;
         let mut next = first;
         records.retain(|record| {

@@ -83,7 +83,7 @@ impl Member {
             });
             if commands.is_empty() && !is_settled {
                 let inputs = (state.clone(), health.clone());
-                commands = self.platform.run_blocking(WorkClass::Repair, move || plan_changes(&state, &health)).await;
+                commands = self.platform.run_blocking(WorkClass::Reserved, move || plan_changes(&state, &health)).await;
                 settled = commands.is_empty().then_some(inputs);
             }
             let results = join_all(commands.iter().map(|command| self.change_layout(command.clone()))).await;

@@ -13,6 +13,7 @@ use cbb_server::config::{HttpConfig, NodeConfigError};
 use cbb_server::{Node, NodeIdentity, StartError};
 use rustls::sign::CertifiedKey;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -35,15 +36,21 @@ pub struct HttpServer {
     certificate: Arc<CurrentCertificate>,
     shutdown: CancellationToken,
     listeners: JoinSet<()>,
+    runtime: Handle,
 }
 
 impl HttpServer {
-    /// Binds the configured addresses. Until [`Self::attach_node`], every route but `/health` answers 503.
-    pub async fn bind(config: &HttpConfig, identity: &NodeIdentity) -> Result<Self, StartError> {
+    /// Binds the configured addresses, to serve them on `runtime`. Until [`Self::attach_node`], every route but `/health` answers 503.
+    pub async fn bind(config: &HttpConfig, identity: &NodeIdentity, runtime: Handle) -> Result<Self, StartError> {
         let certificate = Arc::new(CurrentCertificate(issue_node_certificate(config, identity)?.into()));
         let tls = build_server_config(certificate.clone())?;
-        let mut server =
-            Self { router: Arc::default(), certificate, shutdown: CancellationToken::new(), listeners: JoinSet::new() };
+        let mut server = Self {
+            router: Arc::default(),
+            certificate,
+            shutdown: CancellationToken::new(),
+            listeners: JoinSet::new(),
+            runtime,
+        };
         server.listen(config, "http.listen_address", config.listen_address, Some(Arc::new(tls).into())).await?;
         if let Some(address) = config.loopback_address {
             server.listen(config, "http.loopback_address", address, None).await?;
@@ -58,15 +65,17 @@ impl HttpServer {
         address: SocketAddr,
         tls: Option<TlsAcceptor>,
     ) -> Result<(), NodeConfigError> {
-        let listener =
-            TcpListener::bind(address).await.map_err(|error| NodeConfigError::for_listener(key, address, error))?;
+        // A socket's events are polled by the runtime in which it is created.
+        let listener = self.runtime.spawn(TcpListener::bind(address)).await.expect("binding does not panic");
+        let listener = listener.map_err(|error| NodeConfigError::for_listener(key, address, error))?;
         let attached_router = self.router.clone();
         let router = Router::new().fallback(async move |request: Request| match attached_router.get() {
             Some(router) => router.clone().oneshot(request).await.into_response(),
             None if request.uri().path() == "/health" => StatusCode::OK.into_response(),
             None => HttpError::unavailable("the node is starting").into_response(),
         });
-        self.listeners.spawn(serve_listener(listener, tls, router, config.limits.clone(), self.shutdown.clone()));
+        let serving = serve_listener(listener, tls, router, config.limits.clone(), self.shutdown.clone());
+        self.listeners.spawn_on(serving, &self.runtime);
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use cbb_consensus::Control;
 use cbb_control_state::ControlState;
 use cbb_evidence::{Answer, EvidenceError, Selection, SiteScope};
 use cbb_format::{ChainId, NodeId, RobotId, TimeInterval};
-use cbb_platform::{FairPool, Permit, Platform};
+use cbb_platform::{Permit, Platform, WorkClass};
 use cbb_protocol::Mesh;
 use cbb_replica::Replica;
 use cbb_storage::Store;
@@ -40,8 +40,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a query waits for its turn to gather evidence.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The running queries that a node allows however late its live segments are.
-const MIN_RUNNING_QUERIES: usize = 1;
 /// The memory of one evaluated entry, without its compressed bytes and its citations.
 const MIN_ENTRY_BYTES: u64 = 250;
 
@@ -119,8 +117,6 @@ pub(crate) struct Engine {
     pub(crate) replica: Replica,
     pub(crate) options: QueryOptions,
     pub(crate) stats: QueryStats,
-    /// Shared equally between users.
-    running_slots: FairPool,
     open_slots: Arc<Semaphore>,
     /// One for each part that is being sent.
     pub(crate) part_slots: Arc<Semaphore>,
@@ -221,8 +217,8 @@ impl QueryEngine {
         options: QueryOptions,
     ) -> Self {
         Service::register(platform.clone(), &mesh, control.clone(), store, replica.clone(), verdicts);
+        platform.scheduler.queries.set_capacity(options.max_running_queries, usize::MAX);
         Self(Arc::new(Engine {
-            running_slots: replica.create_elastic_pool(options.max_running_queries, MIN_RUNNING_QUERIES),
             platform,
             mesh,
             control,
@@ -248,7 +244,7 @@ impl QueryEngine {
 
 /// The only source of answers. Each has no more than its [`SiteScope`] permits, in every encoding.
 #[derive(Clone)]
-pub struct ScopedEngine(pub(crate) Arc<Engine>, pub(crate) Arc<SiteScope>, u64);
+pub struct ScopedEngine(pub(crate) Arc<Engine>, pub(crate) Arc<SiteScope>, pub(crate) u64);
 
 impl ScopedEngine {
     /// Charges the queries to `user`, who gets an equal share of a busy node.
@@ -330,13 +326,14 @@ impl ScopedEngine {
 
     /// Returns a slot among the open queries and one among the running queries.
     async fn acquire_slots(&self) -> Result<(OwnedSemaphorePermit, Permit), QueryError> {
-        let (open_slot, running_slots) = (self.acquire_open_slot()?, &self.0.running_slots);
-        let running_slot = running_slots.acquire_within(self.2, 1, QUEUE_TIMEOUT).await.ok_or_else(|| {
-            let count = running_slots.get_held();
-            QueryError::Overloaded(format!(
-                "this node runs {count} other queries, which is all that its load allows; retry"
-            ))
-        })?;
+        let (open_slot, running_slots) = (self.acquire_open_slot()?, &self.0.platform.scheduler.queries);
+        let running_slot =
+            running_slots.acquire_within((WorkClass::Query, self.2), 1, QUEUE_TIMEOUT).await.ok_or_else(|| {
+                let count = running_slots.get_held();
+                QueryError::Overloaded(format!(
+                    "this node runs {count} other queries, which is all that its load allows; retry"
+                ))
+            })?;
         Ok((open_slot, running_slot))
     }
 
@@ -402,6 +399,7 @@ impl ScopedEngine {
         Session {
             timer: Arc::new(PhaseTimer::new()),
             sites: self.1.clone(),
+            user: self.2,
             holders: Arc::new(HolderClient::new(engine.clone())),
             is_state_confirmed,
             state: engine.control.get_state(),

@@ -28,6 +28,8 @@ pub(crate) struct ShardRequest<R> {
     pub(crate) shard: ShardId,
     pub(crate) epoch: u64,
     pub(crate) state_version: u64,
+    /// The flow in whose turn the replica reads.
+    pub(crate) user: u64,
     pub(crate) read: R,
 }
 
@@ -40,6 +42,8 @@ pub(crate) enum ShardResponse<T> {
     NewerEpoch { state_version: u64 },
     /// The read needs more entries than [`Scope::max_entry_count`].
     TooLarge { entry_count: u64 },
+    /// Other reads have waited for a while, so the query must be repeated later.
+    Overloaded,
     /// The replica cannot answer, for the given cause.
     Failed(String),
 }

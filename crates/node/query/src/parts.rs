@@ -40,6 +40,7 @@ pub(crate) struct EncodeSection {
     section: PartSection,
     /// The recorder key of the plan's manifest.
     signer: PublicKey,
+    pub(crate) user: u64,
 }
 
 impl Rpc for EncodeSection {
@@ -49,12 +50,13 @@ impl Rpc for EncodeSection {
 }
 
 /// Returns the request for each of the `sections` that `ticket` lists.
-fn list_requests(ticket: &[u8], sections: Vec<PartSection>, key: &SigningKey) -> Vec<EncodeSection> {
+fn list_requests(ticket: &[u8], sections: Vec<PartSection>, key: &SigningKey, user: u64) -> Vec<EncodeSection> {
     let (digest, signer) = (cbb_crypto::sha256(&[ticket]), key.get_public_key());
     let create_request = |(index, section): (u64, _)| EncodeSection {
         id: cbb_crypto::sha256(&[&digest.0, &index.to_le_bytes()]),
         section,
         signer,
+        user,
     };
     (0..).zip(sections).map(create_request).collect()
 }
@@ -128,7 +130,7 @@ impl PartIssuer {
             expires_at += byte_count as i64 * TICKET_LIFETIME_PER_BYTE_NS;
             let (ticket, section_count) =
                 (ticket_key.issue_ticket(expires_at, &(self.nonce, &sections)), sections.len());
-            requests.extend(list_requests(&ticket, sections, &key));
+            requests.extend(list_requests(&ticket, sections, &key, self.engine.2));
             list.parts.push(Part { ticket, section_count, urls: nodes.into_iter().filter_map(get_url).collect() });
         }
         PlannedParts { list, requests, key }
@@ -189,14 +191,14 @@ impl ScopedEngine {
         let slot = engine.part_slots.clone().try_acquire_owned();
         let slot =
             slot.map_err(|_| QueryError::Overloaded("other readers leave this node no slot for a part; retry".into()))?;
-        let sections = engine.stream_sections(list_requests(ticket, sections, &key), MAX_CONCURRENT_SECTIONS);
+        let sections = engine.stream_sections(list_requests(ticket, sections, &key, self.2), MAX_CONCURRENT_SECTIONS);
         Ok(start_body(encode_frames(sections.map_ok(|section| (Frame::Section, section))), slot))
     }
 }
 
 impl Service {
     pub(crate) async fn encode_section(&self, request: EncodeSection) -> Result<((), Bytes), ServiceError> {
-        let EncodeSection { id, section, signer } = request;
+        let EncodeSection { id, section, signer, .. } = request;
         let selection = [section.get_sequences()].into_iter().collect();
         let records = self.store.read_selected_records(&section.stream, selection, usize::MAX).await?.records;
         let state = self.control.get_state();

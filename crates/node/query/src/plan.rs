@@ -20,8 +20,6 @@ use crate::session::{QuorumReplies, Session, list_replica_sets};
 use crate::type_filter::skip_records;
 use crate::views::{StreamViews, group_by_stream};
 
-/// The timeout of a comparison of branches. Past it, both replicas are read.
-const BRANCH_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The timeout of the index lookup of a third replica. Past it, the query saves what only one replica was seen to hold.
 const SPARE_LOOKUP_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_CONCURRENT_REPAIRS: usize = 32;
@@ -321,8 +319,8 @@ impl Session {
         }
         let calls = requests.into_iter().map(|(node, entries)| async move {
             let request = ContainsEntries(entries);
-            let response = self.engine.mesh.call(node, &request, BRANCH_CHECK_TIMEOUT).await;
-            let answers = response.ok().and_then(Result::ok).unwrap_or_default();
+            // Without an answer, both replicas are read and everything is saved again, so a busy one is awaited.
+            let answers = self.call_any_node(&[node], &request).await.unwrap_or_default();
             let entries = request.0.into_iter().enumerate();
             let unconfirmed = entries.filter(|(index, _)| answers.get(*index) != Some(&true));
             unconfirmed.map(|(_, (stream, ..))| stream).collect::<Vec<_>>()

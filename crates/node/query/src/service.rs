@@ -11,7 +11,6 @@ use cbb_protocol::{Mesh, Rpc};
 use cbb_replica::Replica;
 use cbb_stitch::Verdicts;
 use cbb_storage::{RecordPage, Store, StoreError};
-use tokio::sync::Semaphore;
 
 use crate::count_service::CountMatches;
 use crate::messages::{
@@ -26,12 +25,11 @@ use crate::targets::CheckTargets;
 
 /// The size at which a page of records ends.
 const PAGE_BYTES: usize = 2 << 20;
-/// The most reads that run at once. It bounds their memory and their share of the disk.
-const MAX_CONCURRENT_READS: usize = 32;
-/// How long a read waits for its turn. A refusal counts as a failed replica, so this is most of a call's timeout.
-const SLOT_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a read waits for memory, or for the control state that its sender has.
+/// How long a read waits for its turn if it can be refused, or for the control state that its sender has.
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The flow of the reads that only running queries make. Those have had their user's turn at their coordinator.
+const UNKNOWN_USER: u64 = 0;
 
 /// A smaller page is copied or checked in less time than a change of thread takes.
 const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
@@ -52,8 +50,6 @@ pub(crate) enum ServiceError {
     Store(#[from] StoreError),
     #[error(transparent)]
     Format(#[from] cbb_format::FormatError),
-    #[error("{MAX_CONCURRENT_READS} other reads ran for {SLOT_TIMEOUT:?}")]
-    Overloaded,
     #[error("the replica no longer holds the requested entries")]
     NotHeld,
     #[error("the replica has another recorder key than the plan")]
@@ -70,7 +66,6 @@ pub(crate) struct Service {
     pub(crate) control: Control,
     pub(crate) verdicts: Verdicts,
     replica: Replica,
-    read_slots: Semaphore,
 }
 
 impl Service {
@@ -83,15 +78,7 @@ impl Service {
         replica: Replica,
         verdicts: Verdicts,
     ) {
-        let service = Arc::new(Self {
-            platform,
-            store,
-            node: mesh.get_node_id(),
-            control,
-            verdicts,
-            replica,
-            read_slots: Semaphore::new(MAX_CONCURRENT_READS),
-        });
+        let service = Arc::new(Self { platform, store, node: mesh.get_node_id(), control, verdicts, replica });
         service
             .register_quorum_read(mesh, |service, read: IndexLookup| async move { service.look_up_index(read).await });
         service.register_quorum_read(mesh, |service, read: FindNames| async move { service.find_names(read).await });
@@ -105,14 +92,25 @@ impl Service {
         service
             .register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });
         service.register_read(mesh, |service, read: PlanStream| async move { service.plan_stream(read).await });
-        service.register_transfer(mesh, |service, read: ReadRecords| async move { service.read_page(read).await });
-        service
-            .register_transfer(mesh, |service, read: EncodeSection| async move { service.encode_section(read).await });
+        service.register_transfer(
+            mesh,
+            |_| UNKNOWN_USER,
+            |service, read: ReadRecords| async move { service.read_page(read).await },
+        );
+        service.register_transfer(
+            mesh,
+            |read: &EncodeSection| read.user,
+            |service, read| async move { service.encode_section(read).await },
+        );
     }
 
     /// Like [`Self::register_read`], for a reply with an attachment.
-    fn register_transfer<R, T: Send, F>(self: &Arc<Self>, mesh: &Mesh, serve: fn(Arc<Self>, R) -> F)
-    where
+    fn register_transfer<R, T: Send, F>(
+        self: &Arc<Self>,
+        mesh: &Mesh,
+        get_user: fn(&R) -> u64,
+        serve: fn(Arc<Self>, R) -> F,
+    ) where
         R: Rpc<Response = Result<T, String>>,
         F: Future<Output = Result<(T, Bytes), ServiceError>> + Send + 'static,
     {
@@ -120,7 +118,7 @@ impl Service {
         mesh.register_with_attachment(move |_, read: R, _| {
             let service = service.clone();
             async move {
-                match service.admit(serve(service.clone(), read)).await {
+                match service.admit(get_user(&read), serve(service.clone(), read)).await {
                     Ok((response, attachment)) => (Ok(response), vec![attachment]),
                     Err(error) => (Err(error.to_string()), Vec::new()),
                 }
@@ -137,7 +135,7 @@ impl Service {
         let service = self.clone();
         mesh.register(move |_, read: R| {
             let service = service.clone();
-            async move { service.admit(serve(service.clone(), read)).await.map_err(|error| error.to_string()) }
+            async move { service.admit(UNKNOWN_USER, serve(service.clone(), read)).await.map_err(|error| error.to_string()) }
         });
     }
 
@@ -149,7 +147,7 @@ impl Service {
         mesh.register(move |_, request: ShardRequest<R>| {
             let service = service.clone();
             async move {
-                let ShardRequest { shard, epoch, state_version, read } = request;
+                let ShardRequest { shard, epoch, state_version, user, read } = request;
                 let catch_up = service.control.wait_for_version(epoch);
                 if tokio::time::timeout(QUEUE_TIMEOUT, catch_up).await.is_err() {
                     return ShardResponse::Failed(format!("it has not seen epoch {epoch} of shard {shard}"));
@@ -158,7 +156,9 @@ impl Service {
                 // a replica drops a shard's data only after it has seen the next epoch.
                 let was_up_to_date = service.replica.is_up_to_date(shard);
                 let robots = read.list_robots();
-                let result = service.admit(serve(service.clone(), read)).await;
+                let admission = service.platform.scheduler.admit_read(user, Some(QUEUE_TIMEOUT));
+                let Some(_permit) = admission.await else { return ShardResponse::Overloaded };
+                let result = serve(service.clone(), read).await;
                 if let Some(state_version) = service.find_newer_version(shard, epoch, state_version, &robots) {
                     return ShardResponse::NewerEpoch { state_version };
                 }
@@ -184,9 +184,9 @@ impl Service {
         (!is_member || !robots.iter().all(is_in_shard)).then_some(state.version)
     }
 
-    async fn admit<T>(&self, read: impl Future<Output = Result<T, ServiceError>>) -> Result<T, ServiceError> {
-        let slot = tokio::time::timeout(SLOT_TIMEOUT, self.read_slots.acquire()).await;
-        let _slot = slot.map_err(|_| ServiceError::Overloaded)?;
+    /// Runs a read that continues a query. It is never refused, which would waste the query's earlier reads.
+    async fn admit<T>(&self, user: u64, read: impl Future<Output = T>) -> T {
+        let _permit = self.platform.scheduler.admit_read(user, None).await;
         read.await
     }
 

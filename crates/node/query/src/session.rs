@@ -31,6 +31,8 @@ pub(crate) struct Session {
     pub(crate) state: Arc<ControlState>,
     /// The sites that the caller may read.
     pub(crate) sites: Arc<SiteScope>,
+    /// The caller's flow in the scheduler.
+    pub(crate) user: u64,
     pub(crate) is_state_confirmed: bool,
     /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
     pub(crate) is_last_attempt: bool,
@@ -92,7 +94,7 @@ impl Session {
     }
 
     pub(crate) fn address_shard<R>(&self, shard: &Shard, read: R) -> ShardRequest<R> {
-        ShardRequest { shard: shard.id, epoch: shard.epoch, state_version: self.state.version, read }
+        ShardRequest { shard: shard.id, epoch: shard.epoch, state_version: self.state.version, user: self.user, read }
     }
 
     /// Sends `read` to a quorum of the current and of every previous replica set of `shard`.
@@ -144,6 +146,10 @@ impl Session {
             return Err(QueryError::Interrupted(format!("shard {} has a newer epoch", shard.id)));
         }
         let is_quorum = is_quorum(&responses);
+        if let Some((node, _)) = responses.iter().find(|(_, it)| !is_quorum && matches!(it, ShardResponse::Overloaded))
+        {
+            return Err(QueryError::Overloaded(format!("other queries take all reads of node {node}; retry")));
+        }
         let replies = responses.into_iter().filter_map(|(node, response)| match response {
             ShardResponse::Answered { reply, .. } => Some((node, reply)),
             _ => None,

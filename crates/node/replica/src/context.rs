@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cbb_consensus::Control;
 use cbb_format::{NodeId, SigningKey, Timestamp};
-use cbb_platform::{Platform, TaskGroup};
+use cbb_platform::{EventLoopKind, Platform, TaskGroup};
 use cbb_protocol::{Mesh, Rpc};
 use cbb_storage::Store;
 
@@ -13,7 +13,7 @@ use crate::findings::Reporter;
 use crate::ingest::Ingest;
 use crate::recorder_chain::RecorderChains;
 use crate::repair::Repair;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{LiveAdmission, Quotas};
 use crate::time::TimeSource;
 use crate::{ReplicaOptions, Stats};
 
@@ -31,7 +31,8 @@ pub(crate) struct Context {
     pub digest_secret: u64,
     pub time: TimeSource,
     pub fencing: Fencing,
-    pub scheduler: Scheduler,
+    pub live_admission: LiveAdmission,
+    pub quotas: Quotas,
     pub ingest: Ingest,
     pub repair: Repair,
     pub reporter: Reporter,
@@ -48,6 +49,11 @@ impl Context {
     {
         let context = self.clone();
         self.mesh.register(move |caller, request| handler(context.clone(), caller, request));
+    }
+
+    /// Starts a task that copies records between nodes.
+    pub fn spawn_transfers(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn_on(&self.platform.executor.select_event_loop(EventLoopKind::Transfers), task);
     }
 
     /// Returns a time for the registry and for findings. It is not evidence.

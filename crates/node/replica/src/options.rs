@@ -14,7 +14,9 @@ pub struct ReplicaOptions {
     pub live_batch_interval: Duration,
     /// Live bytes that may be in progress before robots above their fair share are refused.
     pub live_budget_bytes: usize,
-    /// Backlog bytes that may be in progress. Further backlog stays unread in its sockets.
+    /// The other classes yield while a live segment is later than the fastest recent one by this much.
+    pub tolerated_delay: Duration,
+    /// The most bytes of backlog and repair that may be in progress. Further backlog stays unread in its sockets.
     pub backlog_budget_bytes: usize,
     /// The time between two comparisons of a shard with its other replicas.
     pub anti_entropy_interval: Duration,
@@ -31,6 +33,7 @@ impl ReplicaOptions {
             clock_error_bound: Duration::from_millis(10),
             live_batch_interval: Duration::from_millis(12),
             live_budget_bytes: 32 << 20,
+            tolerated_delay: Duration::from_millis(50),
             backlog_budget_bytes: 64 << 20,
             anti_entropy_interval: Duration::from_secs(2),
             unserved_backlog_timeout: Duration::from_secs(600),

@@ -58,7 +58,7 @@ struct Coordinate {
 
 impl Rpc for Coordinate {
     const METHOD: &'static str = "replica.coordinate";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Repair;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
     type Response = Result<(), WriteError>;
 }
 

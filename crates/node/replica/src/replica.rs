@@ -5,13 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cbb_consensus::Control;
 use cbb_format::{ChainRange, RobotId, ShardId, SigningKey, StoredRecord, TimeInterval, Token};
-use cbb_platform::{FairPool, Platform, TaskGroup};
+use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
 use cbb_storage::Store;
 
 use crate::context::Context;
 use crate::ingest::Ingest;
-use crate::scheduler::{self, Scheduler};
+use crate::scheduler::{self, LiveAdmission};
 use crate::{
     ConnectedRobot, MissingCopies, ReplicaOptions, Stats, SubmitError, WriteError, fencing, ingest, quorum, repair,
     time,
@@ -56,7 +56,8 @@ impl Replica {
             node_id,
             incarnation: platform.generate_random(),
             digest_secret: control.get_state().fleet.get_digest_secret(),
-            scheduler: Scheduler::new(&options),
+            live_admission: LiveAdmission::new(options.live_budget_bytes),
+            quotas: Default::default(),
             platform,
             mesh,
             control,
@@ -170,12 +171,6 @@ impl Replica {
     /// counts each range once.
     pub async fn count_missing_copies(&self) -> MissingCopies {
         self.0.count_missing_copies().await
-    }
-
-    /// Returns a pool of `capacity` for a class of work that yields to live segments: while those are
-    /// late, its limit falls as far as `min_limit`.
-    pub fn create_elastic_pool(&self, capacity: usize, min_limit: usize) -> FairPool {
-        self.0.scheduler.create_elastic_pool(capacity, min_limit)
     }
 
     /// Returns the counters.

@@ -107,7 +107,7 @@ impl Node {
             control.clone(),
             store.clone(),
             key.clone(),
-            config.ingest.to_options(data_directory),
+            config.ingest.to_options(data_directory, &config.storage),
         );
         let stitcher = Stitcher::start(
             platform.clone(),

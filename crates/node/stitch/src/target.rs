@@ -46,7 +46,7 @@ impl Shared {
         let result = async {
             let file = self.open_digest_file().await?;
             let append = move || runs.iter().try_for_each(|(first, digests)| file.append(stream, *first, digests));
-            self.platform.run_blocking(WorkClass::Background, append).await
+            self.platform.run_blocking(WorkClass::Reserved, append).await
         };
         if let Err(error) = result.await {
             tracing::debug!(%error, "cannot write the digest file");
@@ -60,7 +60,7 @@ impl Shared {
             None => {
                 let (file_system, options) = (self.platform.file_system.clone(), self.options.clone());
                 let create = move || DigestFile::create(&*file_system, &options.directory, options.max_filed_digests);
-                Arc::new(self.platform.run_blocking(WorkClass::Background, create).await?)
+                Arc::new(self.platform.run_blocking(WorkClass::Reserved, create).await?)
             }
         };
         *current = Some((file.clone(), Instant::now()));
@@ -86,7 +86,7 @@ impl Shared {
             }
             (request, comparisons)
         };
-        self.platform.run_blocking(WorkClass::Background, compare_with_file).await
+        self.platform.run_blocking(WorkClass::Reserved, compare_with_file).await
     }
 
     pub(crate) async fn compare_digests(&self, request: CompareDigests) -> Vec<Comparison> {
@@ -165,7 +165,7 @@ impl Shared {
             };
             page.records.into_iter().map(rehash_record).collect::<Result<Vec<_>, StitchError>>()
         };
-        Ok((self.platform.run_blocking(WorkClass::Background, rehash).await?, page.next_sequence))
+        Ok((self.platform.run_blocking(WorkClass::Reserved, rehash).await?, page.next_sequence))
     }
 
     /// Returns the verified segments of all branches that hold `sequences`.
@@ -181,7 +181,7 @@ impl Shared {
             Ok((segment, decoded))
         };
         self.platform
-            .run_blocking(WorkClass::Background, move || {
+            .run_blocking(WorkClass::Reserved, move || {
                 page.records.into_iter().filter(|record| !record.is_tombstone()).map(decode).collect()
             })
             .await

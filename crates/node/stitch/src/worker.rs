@@ -130,7 +130,7 @@ impl Worker {
         self.check_citations(&state).await?;
         let idle_file = shared.digest_file.lock().await.take_if(|(_, time)| time.elapsed() > DIGEST_FILE_TIMEOUT);
         if let Some(file) = idle_file {
-            shared.platform.run_blocking(WorkClass::Background, || drop(file)).await;
+            shared.platform.run_blocking(WorkClass::Reserved, || drop(file)).await;
         }
         let pending = self.pending.lock();
         shared.counters.pending_count.store(pending.count_rows(), Ordering::Relaxed);
@@ -151,7 +151,7 @@ impl Worker {
             let output = operation(&mut pending)?;
             pending.spill_if_full().map(|()| output)
         };
-        self.shared.platform.run_blocking(WorkClass::Background, job).await
+        self.shared.platform.run_blocking(WorkClass::Reserved, job).await
     }
 
     /// Updates `changed_streams`, and returns the control state that it used.

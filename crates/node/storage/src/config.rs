@@ -16,8 +16,6 @@ pub struct StoreConfig {
     pub max_log_age: Duration,
     /// The shortest time between two syncs of a bulk file, unless a record is urgent or a frame is full.
     pub commit_interval: Duration,
-    /// Bulk writes slow down while they delay live commits by more than this.
-    pub tolerated_commit_delay: Duration,
     /// Live inserts are refused while this many live bytes are not yet durable.
     pub max_pending_live_bytes: u64,
     /// Bulk inserts are refused while this many bulk bytes are not yet durable.
@@ -46,7 +44,6 @@ impl StoreConfig {
             bulk_file_bytes: 256 << 20,
             max_log_age: Duration::from_secs(30),
             commit_interval: Duration::from_millis(30),
-            tolerated_commit_delay: Duration::from_millis(40),
             max_pending_live_bytes: 96 << 20,
             max_pending_bulk_bytes: 256 << 20,
             metadata_cache_bytes: 160 << 20,

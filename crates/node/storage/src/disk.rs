@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cbb_format::RobotId;
 use cbb_platform::{Platform, TaskGroup, WorkClass};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::cache::WeightedCache;
 use crate::directory::{Directory, Location};
@@ -15,8 +15,6 @@ use crate::index::Page;
 use crate::stats::Counters;
 use crate::{DamageReport, StoreConfig, StoreError};
 
-/// Leaves threads of the disk pool free for commits, however many readers there are.
-const MAX_CONCURRENT_READS: usize = 40;
 const MAX_QUEUED_DAMAGE_REPORTS: usize = 1024;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -47,7 +45,6 @@ pub(crate) struct Disk {
     pub counters: Counters,
     pub tasks: TaskGroup,
     health: watch::Sender<Health>,
-    read_permits: Arc<Semaphore>,
     damage_sender: mpsc::Sender<DamageReport>,
     pub damage_receiver: Mutex<Option<mpsc::Receiver<DamageReport>>>,
 }
@@ -63,7 +60,6 @@ impl Disk {
             counters: Counters::default(),
             tasks: TaskGroup::default(),
             health: watch::Sender::default(),
-            read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             damage_sender,
             damage_receiver: Mutex::new(Some(damage_receiver)),
             platform,
@@ -165,10 +161,8 @@ impl Disk {
 
     /// Runs a blocking job that reads.
     pub async fn run_read<T: Send + 'static>(self: &Arc<Self>, job: impl FnOnce(&Self) -> T + Send + 'static) -> T {
-        let permit = self.read_permits.clone().acquire_owned().await;
         let disk = self.clone();
-        let job = move || (job(&disk), drop(permit)).0;
-        self.platform.run_blocking(WorkClass::Read, job).await
+        self.platform.run_blocking(WorkClass::Read, move || job(&disk)).await
     }
 
     /// Runs a blocking job that writes, once. A failure of the disk stops all further writes.

@@ -1,6 +1,7 @@
 //! Admits records, checks them against the held ranges and queues them for writing.
 
 use cbb_format::StoredRecord;
+use cbb_platform::{WorkClass, inherit_class};
 use futures::{StreamExt, stream};
 
 use crate::branching::{Candidate, Decision, InteriorComparisons, choose_branch, decide_branch, find_conflict};
@@ -116,9 +117,9 @@ pub(crate) fn insert_records(
         }
         let deferred = (!deferred.is_empty()).then(|| {
             let byte_count = deferred.iter().map(|(_, record)| record.get_length() as u64).sum();
-            reader
-                .disk
-                .run_detached(insert_deferred(DeferredInsert::new(reader.clone(), priority, byte_count), deferred))
+            let insert = insert_deferred(DeferredInsert::new(reader.clone(), priority, byte_count), deferred);
+            let class = if priority == Priority::Live { WorkClass::Disk } else { WorkClass::Read };
+            reader.disk.run_detached(inherit_class(class, insert))
         });
         (outcomes, tickets, deferred)
     });

@@ -13,7 +13,6 @@ mod block;
 mod block_read;
 mod branching;
 mod buffer_pool;
-mod bulk_throttle;
 mod cache;
 mod catalog;
 pub mod cold;

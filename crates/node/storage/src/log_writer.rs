@@ -11,7 +11,6 @@ use tokio::time::Instant;
 use crate::StoreError;
 use crate::block::RecordBytes;
 use crate::buffer_pool::BufferPool;
-use crate::bulk_throttle::BulkThrottle;
 use crate::directory::{FileId, FileKind, WritableFile};
 use crate::disk::Disk;
 use crate::flush::Flusher;
@@ -42,7 +41,6 @@ struct CurrentLog {
 struct LogWriter {
     tables: Arc<Tables>,
     flusher: Arc<Flusher>,
-    bulk_throttle: Arc<Mutex<BulkThrottle>>,
     writer_index: usize,
     kind: FileKind,
     log: Option<CurrentLog>,
@@ -53,12 +51,11 @@ struct LogWriter {
 }
 
 pub(crate) fn start_log_writers(flusher: &Arc<Flusher>) {
-    let (disk, bulk_throttle) = (&flusher.tables.disk, Arc::default());
+    let disk = &flusher.tables.disk;
     for writer_index in 0..WRITER_COUNT {
         let writer = LogWriter {
             tables: flusher.tables.clone(),
             flusher: flusher.clone(),
-            bulk_throttle: Arc::clone(&bulk_throttle),
             writer_index,
             kind: if writer_index == LIVE_WRITER { FileKind::Log } else { FileKind::Data },
             log: None,
@@ -195,16 +192,8 @@ impl LogWriter {
         disk.counters.inserted_bytes.add(byte_count);
         disk.counters.commit_count.add(1);
         channel.progress.send_modify(|count| *count += record_count);
-        if self.writer_index == LIVE_WRITER {
-            self.bulk_throttle.lock().add_live_commit(write_duration, disk.config.tolerated_commit_delay);
-            if wait_duration + write_duration >= SLOW_COMMIT_DURATION {
-                tracing::warn!(?wait_duration, ?write_duration, "the disk delayed a commit of live records");
-            }
-        } else {
-            let pause = self.bulk_throttle.lock().add_bulk_commit(write_duration);
-            if pause.as_millis() > 0 {
-                tokio::time::sleep(pause).await;
-            }
+        if self.writer_index == LIVE_WRITER && wait_duration + write_duration >= SLOW_COMMIT_DURATION {
+            tracing::warn!(?wait_duration, ?write_duration, "the disk delayed a commit of live records");
         }
         Ok(())
     }

@@ -97,7 +97,7 @@ impl RosterLogger {
             let rosters = sites.map(|site| (site.id.0, Roster::from_registry(&state, site).encode()));
             Vec::from_iter(rosters.map(|(site, bytes)| (site, hash_roster(&bytes), bytes)))
         };
-        for (site, digest, bytes) in platform.run_blocking(WorkClass::Repair, encode_rosters).await {
+        for (site, digest, bytes) in platform.run_blocking(WorkClass::Reserved, encode_rosters).await {
             if self.sites.get(&site).is_none_or(|roster| roster.digest != digest) {
                 self.sites.insert(site, SiteRoster { digest, source: RosterSource::Inline(bytes.into()) });
             }

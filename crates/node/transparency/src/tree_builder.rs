@@ -143,7 +143,7 @@ impl TreeBuilder {
         let unforked = tree.streams.iter().filter(|row| row.logged.0.len() == 1).flat_map(|row| &row.leaves);
         let first_receipt = unforked.map(|leaf| leaf.first_received_ns).min().unwrap_or(i64::MAX);
         // A storm starves the background class for longer than a checkpoint may take.
-        let (root, tree) = context.platform.run_blocking(WorkClass::Repair, move || (tree.get_root(), tree)).await;
+        let (root, tree) = context.platform.run_blocking(WorkClass::Reserved, move || (tree.get_root(), tree)).await;
         let address = context.save_record(self.shard, &history, tree).await?;
         if self.commit_tree(Submission { previous: history.get_latest(), address, root }).await {
             context.stats.tree_count.fetch_add(1, Ordering::Relaxed);

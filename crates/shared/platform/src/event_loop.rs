@@ -1,4 +1,4 @@
-//! The single-threaded runtimes of the ingest path.
+//! The single-threaded runtimes of the ingest path, and the runtime of transfers that yield to it.
 //!
 //! A thread that sleeps after every frame spends more time in the scheduler than on the frame, and a
 //! work-stealing runtime wakes two or three threads for each (`journal/ingest-speed.md`).
@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::thread::ThreadKind;
 
@@ -24,6 +24,9 @@ pub enum EventLoopKind {
     BacklogUploads,
     /// Batching and replicating backlog.
     BulkWrites,
+    /// The HTTP API, and the calls of queries and repair. It is one multi-threaded runtime of a low weight,
+    /// so that the process's main runtime is reserved for Raft, time, stitching and the logs.
+    Transfers,
 }
 
 const CORES_PER_LOOP: usize = 8;
@@ -41,6 +44,7 @@ impl EventLoopKind {
             Self::Live => ("cbb-live-io", 0, 3),
             Self::BacklogUploads => ("cbb-backlog-io", 10, 8),
             Self::BulkWrites => ("cbb-bulk-write", 0, 3),
+            Self::Transfers => return get_transfer_runtime(core_count),
         };
         let handles = EVENT_LOOPS[self as usize].get_or_init(|| vec![OnceLock::new(); count_event_loops(core_count)]);
         let (kind, index) = (ThreadKind { name, nice_increment }, index % handles.len());
@@ -50,11 +54,11 @@ impl EventLoopKind {
     /// Returns the index of the loop for the next task. A loop takes a run of tasks, so that a few
     /// connections do not keep every loop awake.
     pub(crate) fn select_index(self) -> usize {
-        static SELECTION_COUNTS: [AtomicUsize; 3] = [const { AtomicUsize::new(0) }; 3];
+        static SELECTION_COUNTS: [AtomicUsize; 4] = [const { AtomicUsize::new(0) }; 4];
         let run_length = match self {
             Self::Live => 1024,
             Self::BacklogUploads => 16,
-            Self::BulkWrites => 1,
+            Self::BulkWrites | Self::Transfers => 1,
         };
         SELECTION_COUNTS[self as usize].fetch_add(1, Ordering::Relaxed) / run_length
     }
@@ -79,6 +83,19 @@ pub fn configure_event_loop(wake_interval: Duration) -> Builder {
         LAST_WAKE_TIME.set(Instant::now());
     });
     builder
+}
+
+fn get_transfer_runtime(core_count: usize) -> Handle {
+    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+    let kind = ThreadKind { name: "cbb-transfer", nice_increment: 3 };
+    let create_runtime = || {
+        let mut builder = Builder::new_multi_thread();
+        // The main runtime's size follows the configuration.
+        builder.worker_threads(Handle::try_current().map_or(core_count, |runtime| runtime.metrics().num_workers()));
+        builder.thread_name(kind.name).on_thread_start(move || kind.set_weight());
+        builder.enable_all().build().expect("cannot create a runtime")
+    };
+    RUNTIME.get_or_init(create_runtime).handle().clone()
 }
 
 /// Starts an event loop that runs until the process exits.

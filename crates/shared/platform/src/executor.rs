@@ -22,14 +22,30 @@ pub enum WorkClass {
     Disk,
     /// Verification of the live segments for which their event loop has no time.
     Live,
+    /// Work of Raft, the audit log, stitching and the transparency log. It never yields to another class.
+    Reserved,
     /// Restoring copies, and backlog that an investigation waits for.
     Repair,
     Query,
     Backlog,
-    /// Compaction, stitching, archiving and scrubbing.
+    /// Compaction, archiving and scrubbing.
     Background,
     /// Reads of stored data with their checksums, and other short jobs that must not queue behind long ones.
     Read,
+}
+
+impl WorkClass {
+    pub(crate) const COUNT: usize = Self::Read as usize + 1;
+
+    /// Returns the class's share of a [`FairPool`](crate::FairPool), relative to the others that use it.
+    pub(crate) fn get_weight(self) -> usize {
+        match self {
+            Self::Disk | Self::Live | Self::Reserved => 16,
+            Self::Repair | Self::Query | Self::Read => 8,
+            Self::Backlog => 2,
+            Self::Background => 1,
+        }
+    }
 }
 
 /// Runs blocking jobs.
@@ -70,8 +86,8 @@ const READ_THREAD_COUNT: usize = 40;
 /// Each query thread keeps about 15 MB of scratch buffers and allocator pages.
 const MAX_QUERY_THREAD_COUNT: usize = 16;
 /// The classes that yield to live segments, each with its fewest threads and its most per core.
-const ELASTIC_CLASSES: [(WorkClass, usize, usize); 3] =
-    [(WorkClass::Repair, 1, 1), (WorkClass::Query, 1, 1), (WorkClass::Read, 2, 5)];
+const ELASTIC_CLASSES: [(WorkClass, usize, usize); 4] =
+    [(WorkClass::Repair, 1, 1), (WorkClass::Query, 1, 1), (WorkClass::Read, 2, 5), (WorkClass::Background, 1, 1)];
 /// Even one thread of each such class is too much for a node with few cores, so they also pause between
 /// jobs while a live event loop that is at least this busy per call waits as long for its core.
 const MIN_LIVE_CPU_TIME: Duration = Duration::from_millis(5);
@@ -98,7 +114,7 @@ impl Pacing {
     }
 }
 
-static POOLS: [OnceLock<ThreadPool>; 7] = [const { OnceLock::new() }; 7];
+static POOLS: [OnceLock<ThreadPool>; WorkClass::COUNT] = [const { OnceLock::new() }; WorkClass::COUNT];
 
 fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -112,6 +128,7 @@ impl ThreadPoolExecutor {
             WorkClass::Disk => ("cbb-disk", 0, DISK_THREAD_COUNT),
             WorkClass::Read => ("cbb-read", 5, READ_THREAD_COUNT),
             WorkClass::Live => ("cbb-live", 0, default_thread_count),
+            WorkClass::Reserved => ("cbb-reserved", 5, default_thread_count),
             WorkClass::Repair => ("cbb-repair", 5, default_thread_count),
             WorkClass::Query => ("cbb-query", 5, core_count.min(MAX_QUERY_THREAD_COUNT)),
             WorkClass::Backlog => ("cbb-backlog", 10, default_thread_count),

@@ -12,6 +12,7 @@ mod file_system;
 mod idle_connections;
 mod memory_file_system;
 mod network;
+mod scheduler;
 mod system_file_system;
 mod task_group;
 mod thread;
@@ -26,13 +27,23 @@ use rand::{Rng, SeedableRng};
 pub use clock::{Clock, SystemClock, TokioClock};
 pub use event_loop::{EventLoopKind, configure_event_loop, get_event_loop_index};
 pub use executor::{Executor, InlineExecutor, Job, ThreadPoolExecutor, WorkClass};
-pub use fair_pool::{FairPool, Permit};
+pub use fair_pool::{FairPool, Flow, Permit};
 pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode, is_media_error};
 pub use idle_connections::{ConnectionLimit, ConnectionTable, CountedConnection};
 pub use memory_file_system::{DiskFaults, MemoryFileSystem};
 pub use network::{BoxedStream, Listener, Network, Stream, TcpNetwork};
+pub use scheduler::{Congestion, Scheduler};
 pub use system_file_system::SystemFileSystem;
 pub use task_group::TaskGroup;
+
+tokio::task_local! {
+    static INHERITED_CLASS: WorkClass;
+}
+
+/// Runs the blocking jobs of `future` in `class`, so that urgent work does not wait in a pool that yields to it.
+pub fn inherit_class<F: Future>(class: WorkClass, future: F) -> impl Future<Output = F::Output> {
+    INHERITED_CLASS.scope(class, future)
+}
 
 /// Everything nondeterministic that protocol code may use. Clones share all parts; replace a
 /// public field to inject another implementation.
@@ -42,6 +53,7 @@ pub struct Platform {
     pub file_system: Arc<dyn FileSystem>,
     pub network: Arc<dyn Network>,
     pub executor: Arc<dyn Executor>,
+    pub scheduler: Arc<Scheduler>,
     /// `None` selects the thread's generator, which the operating system seeds.
     seeded_random: Option<Arc<Mutex<StdRng>>>,
 }
@@ -54,6 +66,7 @@ impl Platform {
             file_system: Arc::new(SystemFileSystem),
             network: Arc::new(TcpNetwork),
             executor: Arc::new(ThreadPoolExecutor),
+            scheduler: Arc::default(),
             seeded_random: None,
         }
     }
@@ -76,16 +89,17 @@ impl Platform {
     }
 
     /// Starts `job` at once on the pool of `class`, and returns a future of its result. The job
-    /// runs to completion even if the future is dropped, except that a queued job of a query is then
+    /// runs to completion even if the future is dropped, except that a queued job of a query or a read is then
     /// skipped. It must not wait for another job.
     pub fn run_blocking<T, F>(&self, class: WorkClass, job: F) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
+        let class = INHERITED_CLASS.try_get().unwrap_or(class);
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let run_job = move || {
-            if class != WorkClass::Query || !sender.is_closed() {
+            if !matches!(class, WorkClass::Query | WorkClass::Read) || !sender.is_closed() {
                 drop(sender.send(job()));
             }
         };

@@ -24,11 +24,16 @@ pub(crate) struct ThreadKind {
 }
 
 impl ThreadKind {
+    /// Gives the calling thread this kind's weight.
+    pub fn set_weight(self) {
+        // Linux applies the value to the calling thread alone. A refusal only affects fairness.
+        let _ = setpriority_process(None, getpriority_process(Some(getpid())).unwrap_or(0) + self.nice_increment);
+    }
+
     /// Calls `run` on a new thread of this kind.
     pub fn spawn(self, run: impl FnOnce() + Send + 'static) {
         let start = move || {
-            // Linux applies the value to the calling thread alone. A refusal only affects fairness.
-            let _ = setpriority_process(None, getpriority_process(Some(getpid())).unwrap_or(0) + self.nice_increment);
+            self.set_weight();
             run();
         };
         std::thread::Builder::new().name(self.name.into()).spawn(start).expect("cannot start a thread");

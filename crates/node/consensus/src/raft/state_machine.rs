@@ -278,7 +278,7 @@ impl RaftStateMachine<Types> for StateMachine {
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, bytes: Bytes) -> io::Result<()> {
         let (path, encoded) = (self.0.snapshot_path.clone(), bytes.clone());
         let job = move || AppliedState::decode_snapshot(&encoded, &path);
-        let applied = self.0.platform.run_blocking(WorkClass::Repair, job).await.map_err(io::Error::other)?;
+        let applied = self.0.platform.run_blocking(WorkClass::Reserved, job).await.map_err(io::Error::other)?;
         let applied = applied.ok_or_else(|| io::Error::other("checksum mismatch in a received snapshot"))?;
         self.0.save_snapshot(Snapshot { meta: meta.clone(), snapshot: bytes }).await;
         self.0.bytes_since_snapshot.store(0, Ordering::Relaxed);
@@ -297,7 +297,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let applied = self.0.applied.lock().clone();
         self.0.bytes_since_snapshot.store(0, Ordering::Relaxed);
-        let snapshot = self.0.platform.run_blocking(WorkClass::Repair, move || applied.encode_snapshot()).await;
+        let snapshot = self.0.platform.run_blocking(WorkClass::Reserved, move || applied.encode_snapshot()).await;
         self.0.save_snapshot(snapshot.clone()).await;
         Ok(snapshot)
     }

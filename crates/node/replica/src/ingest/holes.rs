@@ -48,8 +48,7 @@ impl HoleChecker {
         };
         let mut holes = holdings.held.subtract(&stored);
         holes.remove(SequenceRange::new(head.first, u64::MAX));
-        let site = context.get_robot_site(robot);
-        if context.ingest.sessions.has_backlog_session(robot) || context.scheduler.is_backlog_busy(site) {
+        if context.ingest.sessions.has_backlog_session(robot) || context.is_backlog_busy(robot) {
             return self.stall = None;
         }
         self.stall.take_if(|stall| stall.holes != holes);

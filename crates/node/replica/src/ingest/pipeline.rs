@@ -57,6 +57,14 @@ pub(super) enum UploadClass {
 }
 
 impl UploadClass {
+    pub fn get_work_class(self) -> WorkClass {
+        match self {
+            Self::Live => WorkClass::Live,
+            Self::Prioritized => WorkClass::Repair,
+            Self::Backlog => WorkClass::Backlog,
+        }
+    }
+
     fn get_batch_bytes(self) -> usize {
         if self == Self::Live { LIVE_BATCH_BYTES } else { BACKLOG_BATCH_BYTES }
     }
@@ -187,9 +195,7 @@ fn start_verification(
             *next_inline_time = start + start.elapsed() * INLINE_TIME_DIVISOR;
             return Either::Left(std::future::ready(verdicts));
         }
-        UploadClass::Live => WorkClass::Live,
-        UploadClass::Prioritized => WorkClass::Repair,
-        UploadClass::Backlog => WorkClass::Backlog,
+        _ => class.get_work_class(),
     };
     let job_context = context.clone();
     Either::Right(
@@ -237,7 +243,7 @@ async fn process_batch(
 fn release_uploads(context: &Context, class: UploadClass, uploads: Vec<Upload>) {
     if let (UploadClass::Live, Some(oldest)) = (class, uploads.first()) {
         let lengths = uploads.iter().map(|upload| upload.bytes.len());
-        context.scheduler.live.release(lengths, oldest.arrived_at.elapsed());
+        context.live_admission.release(lengths, oldest.arrived_at.elapsed());
     }
 }
 
@@ -280,7 +286,8 @@ impl Context {
         bytes: Bytes,
         submitted_by: &str,
     ) -> Result<ChainRange, SubmitError> {
-        let _permit = self.scheduler.prioritized.acquire(get_flow(self.get_robot_site(robot)), bytes.len()).await;
+        let flow = get_flow(WorkClass::Repair, self.get_robot_site(robot));
+        let _permit = self.platform.scheduler.transfers.acquire(flow, bytes.len()).await;
         let candidates = vec![Candidate { may_be_unsealed: true, ..Candidate::new(robot, &bytes) }];
         let (context, received_at) = (self.clone(), self.get_receipt_time());
         let verdict = self

@@ -167,7 +167,7 @@ impl Context {
     async fn register_segment(&self, segment: VerifiedSegment, submitted_by: &str) -> Result<StoredRecord, Refusal> {
         let VerifiedSegment { record, new_keys, is_chain_registered, .. } = segment;
         let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
-        if self.is_suspect(&record) && !self.scheduler.quotas.charge_suspect(stream.robot, record.get_length()) {
+        if self.is_suspect(&record) && !self.quotas.charge_suspect(stream.robot, record.get_length()) {
             return Err(defer("the quota for a forked chain or a revoked key is used up".to_owned()));
         }
         let state = self.control.get_state();

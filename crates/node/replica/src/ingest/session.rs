@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cbb_control_state::Robot;
 use cbb_format::{Finding, FindingKind, PublicKey, RobotId, SiteId};
-use cbb_platform::{EventLoopKind, Permit};
+use cbb_platform::{EventLoopKind, Permit, WorkClass};
 use cbb_protocol::RobotConnection;
 use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
 use tokio::sync::Notify;
@@ -111,8 +111,8 @@ async fn authenticate(
 struct Connection {
     context: Arc<Context>,
     session: Arc<Session>,
-    /// The robot's site when it connected, as a flow of the scheduler.
-    flow: u64,
+    /// The robot's site when it connected.
+    site: Option<SiteId>,
     /// `None` on the backlog lane.
     live: Option<LiveConnection>,
     unanswered_bytes: AtomicUsize,
@@ -126,8 +126,8 @@ struct Connection {
 impl Connection {
     fn new(context: Arc<Context>, session: Arc<Session>, site: Option<SiteId>) -> Self {
         Self {
-            flow: get_flow(site),
-            live: (session.lane == Lane::Live).then(|| context.scheduler.live.add_connection(site)),
+            site,
+            live: (session.lane == Lane::Live).then(|| context.live_admission.add_connection(site)),
             context,
             session,
             unanswered_bytes: 0.into(),
@@ -150,14 +150,14 @@ impl Connection {
     /// Gives the robot credit during its turns. An uploader probes the round trip more per byte when it is
     /// slow, so a node that is short of CPU lets a few robots upload fast instead of all slowly.
     async fn grant_credit(&self) -> io::Result<Infallible> {
-        let (turns, mut granted_bytes) = (&self.context.scheduler.backlog_turns, 0);
+        let (turns, mut granted_bytes) = (&self.context.platform.scheduler.uploaders, 0);
         let mut set_window = |window_bytes: usize| {
             if std::mem::replace(&mut granted_bytes, window_bytes) != window_bytes {
                 self.session.send(NodeMessage::Credit { window_bytes: window_bytes as u32 }, 0);
             }
         };
         loop {
-            let _turn = turns.acquire(self.flow, 1).await;
+            let _turn = turns.acquire(get_flow(WorkClass::Backlog, self.site), 1).await;
             let end = Instant::now() + TURN_DURATION;
             while !turns.is_over_limit() && (Instant::now() < end || !turns.has_waiter()) {
                 // Powers of two keep the credit from changing with every connection.
@@ -193,26 +193,29 @@ impl Connection {
         }
     }
 
+    fn classify_upload(&self, is_expedited: bool) -> UploadClass {
+        match self.session.lane {
+            Lane::Live => UploadClass::Live,
+            Lane::Backlog if is_expedited => UploadClass::Prioritized,
+            Lane::Backlog => UploadClass::Backlog,
+        }
+    }
+
     /// Waits until the node has memory for a frame of `length` bytes.
     async fn reserve_frame(&self, length: usize, is_prioritized: bool) -> Vec<Permit> {
         if length <= MAX_UNRESERVED_FRAME_BYTES {
             return Vec::new();
         }
-        let scheduler = &self.context.scheduler;
         self.is_throttled.store(true, Ordering::Relaxed);
         if self.session.lane == Lane::Backlog
             && let Some(delay) =
-                scheduler.quotas.charge_site(&self.context.control.get_state(), self.session.robot, length)
+                self.context.quotas.charge_site(&self.context.control.get_state(), self.session.robot, length)
             && !is_prioritized
         {
             tokio::time::sleep(delay).await;
         }
-        let pool = match self.session.lane {
-            Lane::Live => &scheduler.large_live,
-            Lane::Backlog if is_prioritized => &scheduler.prioritized,
-            Lane::Backlog => &scheduler.backlog_frames,
-        };
-        let permit = pool.acquire(self.flow, length).await;
+        let flow = get_flow(self.classify_upload(is_prioritized).get_work_class(), self.site);
+        let permit = self.context.platform.scheduler.frames.acquire(flow, length).await;
         self.is_throttled.store(false, Ordering::Relaxed);
         vec![permit]
     }
@@ -273,22 +276,20 @@ impl Connection {
     }
 
     async fn submit_upload(&self, mut upload: Upload, is_expedited: bool) {
-        let Context { ingest, scheduler, .. } = &*self.context;
+        let Context { ingest, live_admission, platform, .. } = &*self.context;
         let cost = get_cost(upload.bytes.len());
         let unanswered_bytes = self.unanswered_bytes.fetch_add(cost, Ordering::Relaxed);
-        let (class, pool) = match &self.live {
-            Some(live) if scheduler.live.admit(live, cost, is_expedited, unanswered_bytes) => (UploadClass::Live, None),
+        let class = self.classify_upload(is_expedited);
+        match &self.live {
+            Some(live) if live_admission.admit(live, cost, is_expedited, unanswered_bytes) => {}
             Some(live) => return upload.refuse(&self.context, self.create_overload_refusal(live, is_expedited)),
-            None if is_expedited => {
-                (UploadClass::Prioritized, upload.permits.is_empty().then_some(&scheduler.prioritized))
+            None => {
+                self.is_throttled.store(true, Ordering::Relaxed);
+                let flow = get_flow(class.get_work_class(), self.site);
+                upload.permits.push(platform.scheduler.transfers.acquire(flow, cost).await);
+                self.is_throttled.store(false, Ordering::Relaxed);
             }
-            None => (UploadClass::Backlog, Some(&scheduler.backlog)),
-        };
-        self.is_throttled.store(true, Ordering::Relaxed);
-        if let Some(pool) = pool {
-            upload.permits.push(pool.acquire(self.flow, cost).await);
         }
-        self.is_throttled.store(false, Ordering::Relaxed);
         ingest.pipelines.submit(class, upload, is_expedited);
     }
 }
@@ -296,6 +297,12 @@ impl Connection {
 impl Context {
     pub(super) fn get_robot_site(&self, robot: RobotId) -> Option<SiteId> {
         self.control.get_state().robots.get(robot)?.get_site()
+    }
+
+    /// Whether the node may be the reason that the backlog of `robot` does not arrive.
+    pub(super) fn is_backlog_busy(&self, robot: RobotId) -> bool {
+        let (flow, scheduler) = (get_flow(WorkClass::Backlog, self.get_robot_site(robot)), &self.platform.scheduler);
+        scheduler.frames.is_busy(flow) || scheduler.uploaders.has_waiter()
     }
 
     /// The retry time is random, so that refused robots do not return together.

@@ -27,7 +27,7 @@ pub struct MissingCopies {
 pub(super) struct InventoryCache(Mutex<BTreeMap<(ShardId, NodeId), Arc<Inventory>>>);
 
 pub(super) fn start(context: &Arc<Context>) {
-    context.tasks.spawn(run_rounds(context.clone()));
+    context.spawn_transfers(run_rounds(context.clone()));
 }
 
 fn has_range(inventory: &Option<Arc<Inventory>>, key: &StreamKey, range: &ChainRange) -> bool {

@@ -54,7 +54,7 @@ impl RecoveryState {
 pub(super) fn start(context: &Arc<Context>) {
     context.tasks.spawn(confirm_version(context.clone()));
     context.tasks.spawn(handle_damage(context.clone()));
-    context.tasks.spawn(recover_shards(context.clone()));
+    context.spawn_transfers(recover_shards(context.clone()));
 }
 
 async fn confirm_version(context: Arc<Context>) {

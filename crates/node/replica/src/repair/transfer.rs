@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_format::{ChainRange, Hash, NodeId, SequenceRange, StoredRecord, StreamKey};
+use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, RpcError, TrafficClass};
 use cbb_storage::{InsertOutcome, StoreError};
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -17,7 +18,7 @@ use crate::quorum::encode_records;
 use crate::stats;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
-const MAX_FETCH_BYTES: usize = 4 << 20;
+const MAX_FETCH_BYTES: usize = 2 << 20;
 const SPANS_PER_FETCH: usize = 32;
 const CONCURRENT_FETCH_COUNT: usize = 4;
 /// The first step of the backward search for the start of a branch, in entries.
@@ -91,7 +92,9 @@ impl Context {
     async fn fetch_spans(self: &Arc<Self>, peer: NodeId, mut spans: VecDeque<Span>) -> Result<bool, TransferError> {
         let mut has_new_record = false;
         while !spans.is_empty() {
-            let _permit = self.scheduler.repairs.acquire(peer.0.into(), 1).await;
+            // Sites, whose prioritized backlog shares the class, have the flows below 2^32.
+            let flow = (WorkClass::Repair, u64::from(peer.0) << 32);
+            let _permit = self.platform.scheduler.transfers.acquire(flow, MAX_FETCH_BYTES).await;
             let (remaining, attachment) =
                 self.mesh.call_with_attachment(peer, &FetchRecords { spans }, Vec::new(), FETCH_TIMEOUT).await?;
             spans = remaining.map_err(TransferError::Peer)?;

@@ -10,11 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_platform::EventLoopKind;
+use cbb_platform::{Congestion, EventLoopKind};
 use cbb_protocol::robot::Throttle;
 use tokio::time::Instant;
 
-use super::MIN_BACKLOG_TURNS;
 use super::live::LiveProgress;
 use crate::context::Context;
 
@@ -26,8 +25,6 @@ const START_DELAY: Duration = Duration::from_millis(200);
 const START_DURATION: Duration = Duration::from_millis(300);
 /// Delay without refusals must last this many times as long, since another class may be its cause and yield.
 const DELAY_DURATION_FACTOR: u32 = 10;
-/// The other classes yield while the slowest live segment of a tick is later than this.
-const CONGESTION_DELAY: Duration = Duration::from_millis(50);
 /// The queueing delay that the throttle then maintains.
 const TARGET_DELAY: Duration = Duration::from_millis(60);
 /// A node admits what it saves in this time. A much longer queue outlasts the timeouts of robots and
@@ -59,6 +56,7 @@ struct Sample {
     live: LiveProgress,
     /// Whether enough live segments are in progress for their number to cause that latency.
     has_queue: bool,
+    can_transfers_yield: bool,
     /// Whether a segment was in progress during the whole tick, and none was answered.
     is_stalled: bool,
     /// How late the tick was, and so how long frames wait in their sockets.
@@ -82,6 +80,7 @@ struct Controller {
     peak_bytes_per_second: f64,
     refused_bytes_per_second: f64,
     backlog_bytes_per_second: f64,
+    mean_lag: Duration,
     late_tick_count: u32,
     late_duration: Duration,
     timely_tick_count: u32,
@@ -95,7 +94,9 @@ impl Controller {
 
     fn add_sample(&mut self, sample: Sample) {
         self.tick_count += 1;
-        if self.tick_count.is_multiple_of(BASE_PERIOD_TICK_COUNT) {
+        self.mean_lag = (self.mean_lag * 7 + sample.event_loop_lag.min(TICK_INTERVAL)) / 8;
+        // A queue that this node causes must not become part of the base, or each period would add to it.
+        if self.tick_count.is_multiple_of(BASE_PERIOD_TICK_COUNT) && !sample.can_transfers_yield {
             self.base_latencies = [self.base_latencies[1], None];
         }
         self.base_latencies[1] = self.base_latencies[1].into_iter().chain(sample.live.min_latency).min();
@@ -152,17 +153,17 @@ impl Controller {
         };
     }
 
-    /// Whether the other classes must yield.
-    fn is_congested(&self, sample: Sample) -> bool {
-        let delay = sample.live.max_latency.saturating_sub(self.get_base_latency());
-        sample.event_loop_lag > CONGESTION_DELAY
-            || (!self.is_storm() && (sample.is_stalled || delay > CONGESTION_DELAY))
-    }
-
-    /// Whether fewer backlog connections must have credit. Each may have a slow link of its own, so
-    /// their number falls only for a lack of CPU, and not for every late segment.
-    fn is_saturated(&self, sample: Sample) -> bool {
-        sample.event_loop_lag > CONGESTION_DELAY || (self.interval_seconds.is_some() && self.timely_tick_count == 0)
+    fn assess_congestion(&self, sample: Sample, tolerated_delay: Duration) -> Congestion {
+        let is_lagging = sample.event_loop_lag > tolerated_delay;
+        let wait = if sample.is_stalled { TICK_INTERVAL.max(tolerated_delay) } else { sample.event_loop_lag };
+        let delay = sample.live.max_latency.saturating_sub(self.get_base_latency()).max(wait);
+        Congestion {
+            lateness: delay.div_duration_f64(tolerated_delay),
+            lacks_cpu: self.mean_lag > tolerated_delay / 2,
+            must_queries_yield: is_lagging || (delay >= tolerated_delay && !self.is_storm()),
+            // Each backlog connection may have a slow link of its own, so a late segment is no reason to have fewer.
+            is_saturated: is_lagging || (self.interval_seconds.is_some() && self.timely_tick_count == 0),
+        }
     }
 
     fn compute_limits(&self) -> LiveLimits {
@@ -177,31 +178,33 @@ impl Controller {
 }
 
 pub(crate) fn start(context: &Arc<Context>) {
+    context.platform.scheduler.set_backlog_budget(context.options.backlog_budget_bytes);
     let event_loop = context.platform.executor.select_event_loop(EventLoopKind::Live);
     context.tasks.spawn_on(&event_loop, run_controller(context.clone()));
 }
 
 async fn run_controller(context: Arc<Context>) {
-    let (scheduler, mut controller, mut total_backlog_bytes) = (&context.scheduler, Controller::default(), 0);
+    let (live_admission, mut controller, mut total_backlog_bytes) = (&context.live_admission, Controller::default(), 0);
     loop {
         let deadline = Instant::now() + TICK_INTERVAL;
-        let was_busy = scheduler.live.get_admitted_bytes() > 0;
+        let was_busy = live_admission.get_admitted_bytes() > 0;
         tokio::time::sleep_until(deadline).await;
         let backlog_bytes = context.stats.backlog.bytes.load(Ordering::Relaxed) - total_backlog_bytes;
         total_backlog_bytes += backlog_bytes;
-        let (live, has_queue) = (scheduler.live.take_progress(), scheduler.live.has_queue());
+        let (live, has_queue) = (live_admission.take_progress(), live_admission.has_queue());
         let was_throttling = controller.interval_seconds.is_some();
         let event_loop_lag = deadline.elapsed();
         let is_stalled = was_busy && live.min_latency.is_none();
-        let sample = Sample { live, has_queue, is_stalled, event_loop_lag, backlog_bytes };
+        let can_transfers_yield = context.platform.scheduler.can_transfers_yield();
+        let sample = Sample { live, has_queue, can_transfers_yield, is_stalled, event_loop_lag, backlog_bytes };
         controller.add_sample(sample);
         let limits = controller.compute_limits();
-        tracing::debug!(?live, has_queue, ?event_loop_lag, backlog_bytes, ?limits, "live load");
-        let is_congested = controller.is_congested(sample);
-        context.platform.executor.adapt_limits(is_congested);
-        scheduler.elastic_pools.lock().iter().for_each(|(pool, min_limit)| pool.adapt_limit(is_congested, *min_limit));
-        scheduler.backlog_turns.adapt_limit(controller.is_saturated(sample), MIN_BACKLOG_TURNS);
-        scheduler.live.apply_limits(limits);
+        let congestion = controller.assess_congestion(sample, context.options.tolerated_delay);
+        let transfer_bytes = context.platform.scheduler.transfers.get_limit();
+        tracing::debug!(?live, has_queue, ?event_loop_lag, backlog_bytes, transfer_bytes, ?limits, "live load");
+        context.platform.executor.adapt_limits(congestion.must_queries_yield);
+        context.platform.scheduler.adapt_limits(congestion);
+        live_admission.apply_limits(limits);
         match (was_throttling, limits.throttle) {
             (false, Some(_)) => tracing::warn!("the node is overloaded, and throttles live segments"),
             (true, None) => tracing::info!("the node no longer throttles live segments"),
@@ -264,8 +267,21 @@ mod tests {
         let live = LiveProgress { refused_bytes: 1_000_000, ..LiveProgress::default() };
         let stall = Sample { live, has_queue: true, is_stalled: true, ..Sample::default() };
         (0..50).for_each(|_| controller.add_sample(stall));
-        assert_eq!([stall, Sample::default()].map(|sample| controller.is_congested(sample)), [true, false]);
+        assert_eq!(
+            [stall, Sample::default()]
+                .map(|sample| controller.assess_congestion(sample, TARGET_DELAY).must_queries_yield),
+            [true, false]
+        );
         assert_eq!(run_ticks(&mut controller, 1, 5000, 0), None);
+    }
+
+    #[test]
+    fn shrinks_backlog_but_not_queries_for_the_delay_of_a_storm() {
+        let mut controller = create_idle_controller();
+        run_ticks(&mut controller, 20, 20, 5_000_000);
+        let live = LiveProgress { max_latency: Duration::from_millis(100), ..LiveProgress::default() };
+        let congestion = controller.assess_congestion(Sample { live, ..Sample::default() }, TARGET_DELAY);
+        assert!(congestion.lateness > 1.0 && !congestion.must_queries_yield && !congestion.is_saturated);
     }
 
     #[test]

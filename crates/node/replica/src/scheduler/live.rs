@@ -73,7 +73,7 @@ pub(crate) struct LiveAdmission {
 }
 
 impl LiveAdmission {
-    pub(super) fn new(budget_bytes: usize) -> Self {
+    pub fn new(budget_bytes: usize) -> Self {
         Self { budget_bytes, admitted_bytes: 0.into(), progress: Mutex::default(), sites: Mutex::default() }
     }
 

@@ -53,7 +53,7 @@ impl Copies {
             if start >= end {
                 continue;
             }
-            let (verified, bytes) = self.fetch_best_copy(head, WorkClass::Repair).await;
+            let (verified, bytes) = self.fetch_best_copy(head, WorkClass::Reserved).await;
             if let Some(piece) = bytes.get(start as usize..end as usize).filter(|_| verified.contains_head(head)) {
                 let path = format!("{}/{start:010}-{end:010}-{}", get_prefix(head.chain), self.control.get_node_id());
                 objects.write(path, piece.to_vec()).await?;

@@ -28,7 +28,7 @@ pub(super) async fn commit_heads(copies: Arc<Copies>) {
             copies.control.get_state().access.audit_heads.get(&chain).map_or(0, |head| head.byte_count);
         if copies.get_local_length(chain).await > committed_length {
             let bytes = copies.read_local_copy(chain).await;
-            copies.note_durable_head(copies.verify_copy(chain, bytes, WorkClass::Repair).await.head);
+            copies.note_durable_head(copies.verify_copy(chain, bytes, WorkClass::Reserved).await.head);
         }
     }
     let mut previous_heads = Vec::new();

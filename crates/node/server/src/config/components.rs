@@ -42,12 +42,13 @@ pub struct IngestConfig {
 }
 
 impl IngestConfig {
-    pub(crate) fn to_options(&self, data_directory: &Path) -> ReplicaOptions {
+    pub(crate) fn to_options(&self, data_directory: &Path, storage: &StorageConfig) -> ReplicaOptions {
         let mut options = ReplicaOptions::new(data_directory.join("quarantine"));
         override_with(&mut options.clock_error_bound, self.clock_error_bound_ms, convert_milliseconds);
         override_with(&mut options.live_batch_interval, self.live_batch_interval_ms, convert_milliseconds);
         override_with(&mut options.live_budget_bytes, self.live_budget_mib, convert_mib_to_usize);
         override_with(&mut options.backlog_budget_bytes, self.backlog_budget_mib, convert_mib_to_usize);
+        override_with(&mut options.tolerated_delay, storage.tolerated_commit_delay_ms, convert_milliseconds);
         override_with(&mut options.anti_entropy_interval, self.anti_entropy_interval_ms, convert_milliseconds);
         override_with(&mut options.unserved_backlog_timeout, self.unserved_backlog_timeout_ms, convert_milliseconds);
         options
@@ -87,7 +88,6 @@ impl StorageConfig {
         override_with(&mut options.reserved_disk_bytes, self.reserved_disk_mib, convert_mib);
         override_with(&mut options.scrub_bytes_per_second, self.scrub_mib_per_second, convert_mib);
         override_with(&mut options.commit_interval, self.commit_interval_ms, convert_milliseconds);
-        override_with(&mut options.tolerated_commit_delay, self.tolerated_commit_delay_ms, convert_milliseconds);
         override_with(&mut options.max_log_age, self.max_log_age_ms, convert_milliseconds);
         options.use_direct_io = self.direct_io.unwrap_or(options.use_direct_io);
         options

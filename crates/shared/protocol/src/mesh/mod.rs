@@ -143,7 +143,10 @@ impl Shared {
         let runtime = match channel.traffic_class {
             TrafficClass::Live => self.platform.executor.get_event_loop(EventLoopKind::Live, channel.event_loop_index),
             TrafficClass::Backlog => self.platform.executor.select_event_loop(EventLoopKind::BulkWrites),
-            _ => self.runtime.clone(),
+            TrafficClass::Repair | TrafficClass::Query | TrafficClass::QueryData => {
+                self.platform.executor.select_event_loop(EventLoopKind::Transfers)
+            }
+            TrafficClass::Control | TrafficClass::Background => self.runtime.clone(),
         };
         self.tasks.spawn_on(&runtime, task);
     }

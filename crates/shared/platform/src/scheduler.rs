@@ -1,0 +1,88 @@
+//! Divides a node between the classes of work by their weights, and each class equally between sites, peers or users.
+//!
+//! The delay of live segments is the one signal. It shrinks these pools and the [`Executor`](crate::Executor)'s.
+//! journal/scheduler.md has the measurements.
+
+use std::time::Duration;
+
+use crate::{FairPool, Permit, WorkClass};
+
+/// The bounds of `transfers` below its capacity: while live segments are late, and while it is unused.
+const MIN_TRANSFER_BYTES: usize = 512 << 10;
+const IDLE_TRANSFER_BYTES: usize = 4 << 20;
+/// The size of a query's read is known only afterwards. It counts as this, within these numbers of reads at once.
+const READ_BYTES: usize = 512 << 10;
+const MIN_CONCURRENT_READS: usize = 4;
+const MAX_CONCURRENT_READS: usize = 32;
+/// The most connections with credit, and the fewest to which a lack of CPU limits them.
+const MAX_UPLOADER_COUNT: usize = 4096;
+const MIN_UPLOADER_COUNT: usize = 16;
+/// This many flows can each use their whole share of `frames` at once.
+const FRAME_SHARE_COUNT: usize = 8;
+
+/// What the delay of live segments says about the last 100 ms.
+#[derive(Clone, Copy, Debug)]
+pub struct Congestion {
+    /// The largest delay, as a multiple of the tolerated one.
+    pub lateness: f64,
+    /// A segment was late, and backlog is not the likely cause.
+    pub must_queries_yield: bool,
+    /// Live segments wait in a queue or in their sockets.
+    pub is_saturated: bool,
+    /// They have waited in their sockets for a while, so the CPU is the bottleneck.
+    pub lacks_cpu: bool,
+}
+
+/// The pools of one node. Their owners set the capacities.
+pub struct Scheduler {
+    /// The bytes that are on their way through the network and the disks, except live ones. Whichever of
+    /// those is the bottleneck, its queue is no longer than this.
+    pub transfers: FairPool,
+    /// The memory of robots' large frames from their first byte on. A slow link holds this, and not `transfers`.
+    pub frames: FairPool,
+    /// The backlog connections that have credit.
+    pub uploaders: FairPool,
+    /// The queries that gather evidence.
+    pub queries: FairPool,
+}
+
+impl Default for Scheduler {
+    fn default() -> Self {
+        let [transfers, frames, uploaders, queries] =
+            [IDLE_TRANSFER_BYTES, IDLE_TRANSFER_BYTES, MAX_UPLOADER_COUNT, 1].map(FairPool::new);
+        Self { transfers, frames, uploaders, queries }
+    }
+}
+
+impl Scheduler {
+    /// Sets the capacities of `transfers` and `frames` from the bytes of backlog that may be in progress.
+    pub fn set_backlog_budget(&self, budget_bytes: usize) {
+        self.transfers.set_capacity(budget_bytes, usize::MAX);
+        self.frames.set_capacity(budget_bytes / 2 * FRAME_SHARE_COUNT, budget_bytes / 2);
+    }
+
+    /// Waits for the turn of one read for `user`. With a `timeout`, see [`FairPool::acquire_within`].
+    pub async fn admit_read(&self, user: u64, timeout: Option<Duration>) -> Option<Permit> {
+        let (flow, limit) = ((WorkClass::Query, user), self.transfers.get_limit());
+        let cost = READ_BYTES.clamp(limit / MAX_CONCURRENT_READS, limit / MIN_CONCURRENT_READS);
+        match timeout {
+            Some(timeout) => self.transfers.acquire_within(flow, cost, timeout).await,
+            None => Some(self.transfers.acquire(flow, cost).await),
+        }
+    }
+
+    /// Whether transfers are in progress that have not yet yielded all that they can.
+    pub fn can_transfers_yield(&self) -> bool {
+        self.transfers.get_held() > 0 && self.transfers.get_limit() > MIN_TRANSFER_BYTES
+    }
+
+    /// Shrinks or grows the pools. Call it ten times a second.
+    pub fn adapt_limits(&self, congestion: Congestion) {
+        // The threads' weights divide the CPU. Less than this would only starve the transfers while they wait for it.
+        let min_bytes = if congestion.lacks_cpu { IDLE_TRANSFER_BYTES } else { MIN_TRANSFER_BYTES };
+        self.transfers.adapt_limit(congestion.lateness, min_bytes, IDLE_TRANSFER_BYTES);
+        let to_lateness = |must_yield| if must_yield { congestion.lateness } else { 0.5 };
+        self.uploaders.adapt_limit(to_lateness(congestion.is_saturated), MIN_UPLOADER_COUNT, MAX_UPLOADER_COUNT);
+        self.queries.adapt_limit(to_lateness(congestion.must_queries_yield), 1, usize::MAX);
+    }
+}
