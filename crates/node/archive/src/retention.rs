@@ -9,15 +9,15 @@ use cbb_causality::{ClockPolicy, Window};
 use cbb_format::codec::compute_checksum;
 use cbb_format::system::is_system_type;
 use cbb_format::{
-    ChainId, Compression, DecodedSegment, FormatError, NameHash, Payload, RobotId, Segment, SegmentBuilder,
-    SequenceRange, SequenceSet, StoredRecord, Summary, SummaryFlags, Timestamp,
+    ChainId, FormatError, NameHash, Payload, RobotId, SequenceRange, SequenceSet, StoredRecord, Summary, SummaryFlags,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::boundary::split_last_entry;
 use crate::holds::HeldEntries;
 use crate::receipts::{DATE_SHIFT, LaterReceipts};
-use crate::salts::CONCEALED_SEEDS_TAG;
+use crate::salts::{CONCEALED_SEEDS_TAG, rewrite_payloads};
 
 /// Set in the tag of an extent that keeps headers for which every rule has expired.
 const KEPT_HEADERS_TAG: u64 = 1 << 33;
@@ -270,34 +270,17 @@ impl StreamPlan {
         digest_secret: u64,
         counts: &mut ExpiryCounts,
     ) -> Result<Option<StoredRecord>, FormatError> {
-        let (segment, mut decoded) = (Segment::parse(record.segment.clone())?, DecodedSegment::default());
-        decoded.decode_unverified(&segment)?;
-        let mut builder = SegmentBuilder::new(segment.chain, segment.sequences.first, segment.previous_hash);
         let mut removed = ExpiryCounts::default();
-        for mut entry in decoded.iter_entries() {
-            if let Some(bytes) = entry.payload.get_bytes()
-                && !entry.header.flags.retained
-                && self.plan.is_expired(entry.event_type, received_at)
-            {
-                removed.redacted_events += 1;
-                removed.payload_bytes += bytes.len() as u64;
-                let digest = entry.payload.compute_digest(entry.header.sequence);
-                entry.payload = Payload::Redacted { digest };
-            }
-            builder.push_entry(&entry);
-        }
-        if !removed.has_deletion() {
-            return Ok(None);
-        }
-        segment.seals.iter().for_each(|seal| builder.push_seal(seal));
-        let segment = Segment::parse(builder.finish(Compression::None))?;
-        decoded.decode(&segment)?;
-        let mut summary = record.get_summary().clone();
-        summary.payload_bytes -= removed.payload_bytes;
-        summary.flags.insert_if(true, SummaryFlags::REDACTED);
+        let redacted = rewrite_payloads(record, digest_secret, |entry| {
+            let is_expired = !entry.header.flags.retained && self.plan.is_expired(entry.event_type, received_at);
+            let Some(bytes) = entry.payload.get_bytes().filter(|_| is_expired) else { return false };
+            removed.redacted_events += 1;
+            removed.payload_bytes += bytes.len() as u64;
+            entry.payload = Payload::Redacted { digest: entry.payload.compute_digest(entry.header.sequence) };
+            true
+        })?;
         *counts += removed;
-        let digest_secret = (!record.metadata.get_token_digests().is_empty()).then_some(digest_secret);
-        Ok(Some(StoredRecord::new(summary, &segment, &decoded, digest_secret)))
+        Ok(redacted)
     }
 }
 

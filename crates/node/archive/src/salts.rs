@@ -27,22 +27,45 @@ pub(crate) fn conceal_seeds(records: &mut [StoredRecord], digest_secret: u64) {
 }
 
 fn conceal_record(record: &mut StoredRecord, concealed: &SequenceSet, digest_secret: u64) -> Result<(), FormatError> {
-    let (segment, mut decoded) = (Segment::parse(record.segment.clone())?, DecodedSegment::default());
-    decoded.decode(&segment)?;
-    if !decoded.iter_entries().any(|entry| matches!(entry.payload, Payload::Seeded { .. })) {
-        return Ok(());
-    }
-    let mut builder = SegmentBuilder::new(segment.chain, segment.sequences.first, segment.previous_hash);
-    for entry in decoded.iter_entries() {
+    let conceal = |entry: &mut Entry<'_>| {
         let sequence = entry.header.sequence;
-        let payload = if concealed.contains(sequence) { entry.payload.conceal_seed(sequence) } else { entry.payload };
-        builder.push_entry(&Entry { payload, ..entry });
+        let has_seed = matches!(entry.payload, Payload::Seeded { .. }) && concealed.contains(sequence);
+        has_seed.then(|| entry.payload = entry.payload.conceal_seed(sequence)).is_some()
+    };
+    if let Some(rewritten) = rewrite_payloads(record, digest_secret, conceal)? {
+        *record = rewritten;
+    }
+    Ok(())
+}
+
+/// Returns `record` with the payloads as `edit_entry` leaves them, unless that returns false for every entry.
+/// It fails if the new entries have other hashes.
+pub(crate) fn rewrite_payloads(
+    record: &StoredRecord,
+    digest_secret: u64,
+    mut edit_entry: impl FnMut(&mut Entry<'_>) -> bool,
+) -> Result<Option<StoredRecord>, FormatError> {
+    let (segment, mut decoded) = (Segment::parse(record.segment.clone())?, DecodedSegment::default());
+    decoded.decode_unverified(&segment)?;
+    let mut builder = SegmentBuilder::new(segment.chain, segment.sequences.first, segment.previous_hash);
+    let mut has_change = false;
+    for mut entry in decoded.iter_entries() {
+        has_change |= edit_entry(&mut entry);
+        builder.push_entry(&entry);
+    }
+    if !has_change {
+        return Ok(None);
     }
     segment.seals.iter().for_each(|seal| builder.push_seal(seal));
-    let segment = Segment::parse(builder.finish(Compression::None))?;
+    let (segment, mut summary) = (Segment::parse(builder.finish(Compression::None))?, record.get_summary().clone());
+    decoded.decode(&segment)?;
+    if decoded.get_range() != summary.range {
+        return Err(FormatError::malformed("rewritten record", "its last hash differs from the original's"));
+    }
+    summary.payload_bytes = decoded.get_payloads().len() as u64;
+    summary.flags.insert_if(decoded.has_redaction(), SummaryFlags::REDACTED);
     let digest_secret = (!record.metadata.get_token_digests().is_empty()).then_some(digest_secret);
-    *record = StoredRecord::new(record.get_summary().clone(), &segment, &decoded, digest_secret);
-    Ok(())
+    Ok(Some(StoredRecord::new(summary, &segment, &decoded, digest_secret)))
 }
 
 #[cfg(test)]
@@ -51,6 +74,16 @@ mod tests {
 
     use super::*;
     use crate::retention::create_tombstone;
+
+    #[test]
+    fn refuses_a_rewrite_that_changes_a_hash() {
+        let record = TestChain::generate(1, 10).build_record(1, 9);
+        let replace_salt = |entry: &mut Entry<'_>| {
+            entry.payload = entry.payload.conceal_seed(entry.header.sequence + 1);
+            true
+        };
+        assert!(rewrite_payloads(&record, 0, replace_salt).is_err());
+    }
 
     #[test]
     fn keeps_the_hashes_and_only_the_seeds_of_whole_runs() {

@@ -12,6 +12,7 @@ use crate::{
 };
 
 const FIELD: &str = "header section";
+const MIN_ROW_BYTES: usize = 6;
 /// Subjects in one segment. A subject takes one encoded byte but up to 279 decoded bytes.
 const MAX_SEGMENT_SUBJECTS: usize = 1 << 18;
 
@@ -119,6 +120,7 @@ impl DecodedSegment {
         let mut header = Header::default();
         let mut pose = Pose::default();
         let (mut zone, mut source, mut seed, mut payload_end) = (0, 0, None, 0);
+        self.rows.reserve((segment.sequences.get_count() as usize).min(reader.get_remaining().len() / MIN_ROW_BYTES));
         for sequence in segment.sequences.first..=segment.sequences.last {
             let flags = reader.read_count("row flags", row_flags::ALL as usize)? as u64;
             let is_set = |bit: u64| flags & bit != 0;
