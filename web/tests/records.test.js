@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { describe, it } from "node:test";
 import { setImmediate } from "node:timers/promises";
 
+import { TimelineDecoder } from "../src/incident/columns.js";
 import { EdgeKind, Timeline } from "../src/incident/model.js";
 import {
   assertAccessible,
@@ -77,7 +78,10 @@ describe("unusual records", () => {
       headers: { authorization: `Bearer ${cluster.token}`, "content-type": "application/json" },
       body: JSON.stringify({ selection: { site: "forked", from: startTime, to: new Date().toISOString() } }),
     });
-    const timeline = new Timeline(await response.arrayBuffer());
+    const [decoder, bytes] = [new TimelineDecoder(), new Uint8Array(await response.arrayBuffer())];
+    assert.throws(() => decoder.finish(), /ended early/);
+    for (let start = 0; start < bytes.length; start += 7) decoder.addChunk(bytes.subarray(start, start + 7));
+    const timeline = new Timeline(decoder.finish());
     assert.deepEqual(timeline.listEffects(0, EdgeKind.BRANCH), [timeline.tracks[1].start]);
     await page
       .getByRole("row", { name: /^original Fork/ })

@@ -8,6 +8,7 @@ const SILENCE_TIMEOUTS_MS = { GET: 30_000, POST: 90_000 };
 const COMMAND_HINT = /; `cbb \w+ list` shows the \w+$/;
 
 /** @typedef {{message: string, realm: string | null}} CredentialRefusal */
+/** @typedef {(chunk: Uint8Array) => void} ChunkListener Takes the body of a successful response as it arrives. */
 
 /** @type {(refusal: CredentialRefusal) => void} */
 let refusalListener = () => {};
@@ -34,8 +35,9 @@ export function listenForRefusal(listener) {
  * @param {string} url
  * @param {RequestInit} options
  * @param {number} timeoutMs
+ * @param {ChunkListener} [listener]
  */
-async function fetchWithTimeout(url, options, timeoutMs) {
+async function fetchWithTimeout(url, options, timeoutMs, listener) {
   const timeout = new AbortController();
   let timer = 0;
   const restartTimer = () => {
@@ -50,7 +52,8 @@ async function fetchWithTimeout(url, options, timeoutMs) {
     /** @type {Uint8Array[]} */
     const chunks = [];
     for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
-      chunks.push(chunk.value);
+      if (listener && response.ok) listener(chunk.value);
+      else chunks.push(chunk.value);
       restartTimer();
     }
     // Unlike a `Blob`, a stream does not copy the chunks to another process.
@@ -73,11 +76,13 @@ async function fetchWithTimeout(url, options, timeoutMs) {
 /**
  * @param {string} route The path below `/v1/`.
  * @param {RequestInit & {method: "GET" | "POST"}} options
+ * @param {ChunkListener} [listener]
  */
-async function sendRequest(route, options) {
+async function sendRequest(route, options, listener) {
   const token = getToken();
   const headers = { authorization: `Bearer ${token ?? ""}`, "content-type": "application/json" };
-  const response = await fetchWithTimeout(`v1/${route}`, { ...options, headers }, SILENCE_TIMEOUTS_MS[options.method]);
+  const timeoutMs = SILENCE_TIMEOUTS_MS[options.method];
+  const response = await fetchWithTimeout(`v1/${route}`, { ...options, headers }, timeoutMs, listener);
   if (response.ok) return response;
   const { code = "internal", message = `HTTP ${response.status}` } = await response.json().catch(() => ({}));
   if (response.status === 401 && token === getToken()) {
@@ -91,9 +96,10 @@ async function sendRequest(route, options) {
  * @param {string} route
  * @param {object} body
  * @param {AbortSignal} [signal]
+ * @param {ChunkListener} [listener]
  */
-export function postRequest(route, body, signal) {
-  return sendRequest(route, { method: "POST", body: JSON.stringify(body), signal });
+export function postRequest(route, body, signal, listener) {
+  return sendRequest(route, { method: "POST", body: JSON.stringify(body), signal }, listener);
 }
 
 /**

@@ -3,10 +3,11 @@
 import { postJson, postRequest } from "../core/api.js";
 import { Flag } from "../core/events.js";
 import { formatCount } from "../core/format.js";
-import { sleep } from "../core/time.js";
+import { SiteClock, sleep } from "../core/time.js";
 import { resolveWindow } from "../core/window.js";
 import { fetchZones } from "../map/zones.js";
 import { showNotification } from "../ui/notification.js";
+import { TimelineDecoder } from "./columns.js";
 import { EdgeKind, Timeline } from "./model.js";
 
 /**
@@ -27,8 +28,9 @@ const FINAL_REASONS = ["fork", "overflow", "unclean_restart", "expired"];
  * @param {AbortSignal} signal
  */
 export async function fetchTimeline(selection, signal) {
-  const response = await postRequest("timeline?byte_delta=true", { selection }, signal);
-  return new Timeline(await response.arrayBuffer());
+  const decoder = new TimelineDecoder();
+  await postRequest("timeline?byte_delta=true", { selection }, signal, (chunk) => decoder.addChunk(chunk));
+  return new Timeline(decoder.finish());
 }
 
 /**
@@ -41,7 +43,10 @@ export async function fetchAnswer(question, signal) {
   const zones = fetchZones({ site: selection.site, time: selection.from }, signal);
   // If both fail, the timeline's error says more.
   zones.catch(() => {});
-  return { timeline: await fetchTimeline(selection, signal), zones: await zones };
+  const timeline = fetchTimeline(selection, signal);
+  // The first formatter loads the browser's calendar data, for which there is time while the node works.
+  setTimeout(() => new SiteClock("UTC").formatTime(0));
+  return { timeline: await timeline, zones: await zones };
 }
 
 /** @param {{robot: string}[]} spans */

@@ -8,6 +8,7 @@ import { isBounded, parseTime } from "../core/time.js";
 /**
  * @import { EventRow, Summary } from "../core/api-types.js"
  * @import { EventLabel } from "../core/events.js"
+ * @import { TimelineContents } from "./columns.js"
  */
 
 /**
@@ -49,69 +50,27 @@ export const EdgeKind = {
 };
 /** The cause of an edge whose target the timeline does not have. */
 export const NO_EVENT = 0xffff_ffff;
-const COLUMN_ALIGNMENT = 8;
 const MAX_EMPTY_WINDOW_MS = 120_000;
 
-/**
- * Returns the elements of a column that is stored as differences, grouped by byte position.
- * @param {Uint8Array} filtered
- * @param {number} width Of an element, in bytes.
- */
-function reverseByteDelta(filtered, width) {
-  const bytes = new Uint8Array(filtered.length);
-  for (let byteIndex = 0, source = 0, value = 0; byteIndex < width; byteIndex++) {
-    for (let target = byteIndex; target < bytes.length; target += width) {
-      bytes[target] = value = (value + filtered[source++]) & 0xff;
-    }
-  }
-  return bytes.buffer;
-}
-
-/** @param {ArrayBuffer} buffer */
-function openColumns(buffer) {
-  const headerLength = new DataView(buffer).getUint32(0, true);
-  /** @type {Header} */
-  const header = JSON.parse(new TextDecoder().decode(new Uint8Array(buffer, 4, headerLength)));
-  let end = 4 + headerLength;
-  const spans = header.columns.map(([name, byteLength]) => {
-    const offset = Math.ceil(end / COLUMN_ALIGNMENT) * COLUMN_ALIGNMENT;
-    end = offset + byteLength;
-    return [name, [offset, byteLength]];
-  });
-  /**
-   * @template Column
-   * @param {string} name
-   * @param {{new (buffer: ArrayBuffer, offset: number, length: number): Column, BYTES_PER_ELEMENT: number}} ArrayType
-   */
-  const readColumn = (name, ArrayType) => {
-    const [offset, byteLength] = Object.fromEntries(spans)[name];
-    const width = ArrayType.BYTES_PER_ELEMENT;
-    if (!header.byte_delta) return new ArrayType(buffer, offset, byteLength / width);
-    return new ArrayType(reverseByteDelta(new Uint8Array(buffer, offset, byteLength), width), 0, byteLength / width);
-  };
-  return { header, readColumn };
-}
-
 export class Timeline {
-  /** @param {ArrayBuffer} buffer */
-  constructor(buffer) {
-    const { header, readColumn } = openColumns(buffer);
+  /** @param {TimelineContents} contents */
+  constructor({ header, columns }) {
     this.header = header;
     this.summary = header.summary;
     this.origin = parseTime(header.origin);
-    this.times = { causal: readColumn("time", Float64Array), robot: readColumn("wall_time", Float64Array) };
-    this.earliestOffsets = readColumn("earliest_offset", Float32Array);
-    this.latestOffsets = readColumn("latest_offset", Float32Array);
-    this.timeBasisIndexes = readColumn("time_basis", Uint8Array);
-    this.sequences = readColumn("sequence", BigUint64Array);
-    this.hashPrefixes = readColumn("hash_prefix", Uint32Array);
-    this.typeIndexes = readColumn("type_index", Uint32Array);
-    this.flags = readColumn("flags", Uint8Array);
-    this.poseEvents = readColumn("pose_event", Uint32Array);
-    this.poses = readColumn("pose", Float64Array);
-    this.edgeCauses = readColumn("edge_cause", Uint32Array);
-    this.edgeEffects = readColumn("edge_effect", Uint32Array);
-    this.edgeKinds = readColumn("edge_kind", Uint8Array);
+    this.times = { causal: columns.time, robot: columns.wall_time };
+    this.earliestOffsets = columns.earliest_offset;
+    this.latestOffsets = columns.latest_offset;
+    this.timeBasisIndexes = columns.time_basis;
+    this.sequences = columns.sequence;
+    this.hashPrefixes = columns.hash_prefix;
+    this.typeIndexes = columns.type_index;
+    this.flags = columns.flags;
+    this.poseEvents = columns.pose_event;
+    this.poses = columns.pose;
+    this.edgeCauses = columns.edge_cause;
+    this.edgeEffects = columns.edge_effect;
+    this.edgeKinds = columns.edge_kind;
 
     this.trackIndexes = new Uint32Array(this.flags.length);
     let end = 0;
