@@ -84,6 +84,10 @@ pub enum Command {
 
 /// Runs `command` to completion.
 pub fn run_command(command: Command, context: &Context) -> CommandResult {
+    if matches!(command, Command::Sim(_) | Command::Bench(_)) {
+        // An audit bounds its own windows, and temporary files would compete with the nodes that it measures.
+        cbb_spill::set_limits(cbb_spill::Limits { heap_bytes: u64::MAX, ..Default::default() });
+    }
     let runtime = match &command {
         Command::Node(arguments) if arguments.operation.is_none() => node::build_runtime(context)?,
         // A robot has few cores and little memory to spare.

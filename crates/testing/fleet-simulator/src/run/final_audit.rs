@@ -10,7 +10,6 @@ use cbb_api::query::ExportRequest;
 use cbb_evidence::Threads;
 use cbb_retrieval::fetch_bundle;
 use futures::{StreamExt, stream};
-use tokio::sync::RwLock;
 
 use crate::SimError;
 use crate::audit::answer::AuditContext;
@@ -106,24 +105,11 @@ fn list_site_selections(world: &World, site_index: usize) -> Vec<Selection> {
     selections
 }
 
-async fn audit_selection(
-    world: Arc<World>,
-    selection: Selection,
-    endpoint_index: usize,
-    exports: Arc<RwLock<()>>,
-) -> AuditResult {
+async fn audit_selection(world: Arc<World>, selection: Selection, endpoint_index: usize) -> AuditResult {
     let saved = SavedSnapshot::new(&world.plan, &world.truth, selection.site_index);
     let client = world.client.with_preferred_endpoint(endpoint_index);
     let request = ExportRequest::new(selection.to_request(&world.plan));
-    let concurrent_export = exports.read().await;
-    let mut result = fetch_bundle(&client, &request).await;
-    drop(concurrent_export);
-    // The audit's own exports can exhaust a node's query memory, so a refused one must succeed alone.
-    if result.as_ref().is_err_and(|error| error.to_string().contains("of query memory")) {
-        let _sole_export = exports.write().await;
-        result = fetch_bundle(&client, &request).await;
-    }
-    match result {
+    match fetch_bundle(&client, &request).await {
         Ok(bundle) => {
             let audit = move || {
                 let context =
@@ -142,7 +128,7 @@ async fn audit_selection(
             let mut result = AuditResult::default();
             for half in robot_indexes.chunks(robot_indexes.len().div_ceil(2)) {
                 let half = Selection { robot_indexes: half.to_vec(), ..selection.clone() };
-                result.merge(Box::pin(audit_selection(world.clone(), half, endpoint_index, exports.clone())).await);
+                result.merge(Box::pin(audit_selection(world.clone(), half, endpoint_index)).await);
             }
             result
         }
@@ -181,10 +167,9 @@ pub async fn audit_all_events(world: &Arc<World>, group: Option<&mut PartitionGr
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     // With many nodes an audit mostly waits for the network, and their query memory is no limit.
     let concurrent_count = (core_count / CORES_PER_WINDOW).max(core_count.min(world.client.endpoint_count() / 6));
-    let exports = Arc::<RwLock<()>>::default();
     let audits = stream::iter(selections.into_iter().enumerate())
         .map(|(index, selection)| {
-            tokio::spawn(audit_selection(world.clone(), selection, world.partition.index + index, exports.clone()))
+            tokio::spawn(audit_selection(world.clone(), selection, world.partition.index + index))
         })
         .buffer_unordered(concurrent_count.max(2));
     let merge_result = async |mut total: AuditResult, result: Result<_, _>| {
