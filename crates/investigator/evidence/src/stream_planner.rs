@@ -10,6 +10,7 @@ use cbb_format::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::rare_types::find_rare_types;
 use crate::streamed::Page;
 use crate::{CitedEntry, Selection, SkippedEntries, StreamedEntries, TimeBasis, Window};
 
@@ -31,6 +32,8 @@ pub struct StreamCriteria {
     pub include_system: bool,
     /// The regions of the selected area.
     pub regions: Vec<EventRegion>,
+    /// Whether the caller will ask for [`list_rare_citations`](crate::list_rare_citations).
+    pub needs_rare_citations: bool,
     /// The fleet's secret for [`CitedEntry::new`].
     pub digest_secret: u64,
 }
@@ -54,6 +57,8 @@ pub struct StreamPlanner {
     /// The indexes of the records that can be streamed, in ascending order.
     candidates: Vec<usize>,
     contents: BTreeMap<usize, RecordContents>,
+    rare_types: BTreeSet<NameHash>,
+    rare_citations: Vec<CitedEntry>,
 }
 
 impl StreamPlanner {
@@ -89,7 +94,11 @@ impl StreamPlanner {
             ends.any(|(record, _)| region.proves_presence(&record.summary.last_zone, None))
         };
         criteria.regions.retain(|region| !has_last_zone(region));
-        Self { criteria, records, times, candidates, contents: BTreeMap::new() }
+        let summaries = records.iter().map(|record| &record.summary).filter(|_| criteria.needs_rare_citations);
+        let entry_count = summaries.clone().map(|summary| summary.range.sequences.get_count()).sum();
+        let mut rare_types = find_rare_types(summaries.map(|summary| summary.types.iter().copied()), entry_count);
+        rare_types.remove(&NameHash::new(system::ANCHOR));
+        Self { criteria, records, times, candidates, contents: BTreeMap::new(), rare_types, rare_citations: Vec::new() }
     }
 
     /// Returns the entries of the records whose metadata does not say enough.
@@ -102,6 +111,7 @@ impl StreamPlanner {
                 || summary.flags != SummaryFlags::default()
                 || summary.citation_count != record.iter_citation_digests().len() as u64
                 || summary.types.contains(&heartbeat_type)
+                || (summary.citation_count > 0 && self.rare_types.iter().any(|name| summary.types.contains(name)))
                 || (summary.types.contains(&anchor_type) && span_ns >= SINGLE_ANCHOR_SPAN_NS)
         };
         let mut indexes = Vec::from_iter(self.candidates.iter().copied().filter(needs_headers));
@@ -138,6 +148,8 @@ impl StreamPlanner {
                 if selection.accepts_type(entry.event_type) {
                     contents.event_count += 1;
                     let cited = entry.citations.iter().map(|citation| CitedEntry::new(&citation.token, *digest_secret));
+                    let is_rare = |_: &CitedEntry| self.rare_types.contains(&NameHash::new(entry.event_type));
+                    self.rare_citations.extend(cited.clone().filter(is_rare));
                     contents.citations.extend(cited.map(|cited| (cited, header.flags.urgent)));
                 } else if header.flags.retained {
                     contents.context_count += usize::from(*include_system || !is_system);
@@ -171,6 +183,8 @@ impl StreamPlanner {
             event_count: 0,
             context_count: 0,
             citations: Vec::new(),
+            rare_types: std::mem::take(&mut self.rare_types),
+            rare_citations: std::mem::take(&mut self.rare_citations),
             digest_secret: self.criteria.digest_secret,
             event_types: BTreeSet::new(),
             is_inside,

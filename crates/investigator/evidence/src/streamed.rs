@@ -26,6 +26,9 @@ pub struct StreamedEntries {
     pub(crate) context_count: usize,
     /// The citations of the result in ascending order, and whether an urgent entry holds each.
     pub(crate) citations: Vec<(CitedEntry, bool)>,
+    /// The types that are rare in the robot's records, and what the streamed events of those types cite.
+    pub(crate) rare_types: BTreeSet<NameHash>,
+    pub(crate) rare_citations: Vec<CitedEntry>,
     pub(crate) digest_secret: u64,
     pub(crate) event_types: BTreeSet<NameHash>,
     /// Whether an entry shows the robot inside the selected area. Otherwise none of them reports a new location.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use cbb_evidence::{CitedEntry, MissingTargets, list_missing_targets};
+use cbb_evidence::{CitedEntry, MissingTargets, list_missing_targets, list_rare_citations};
 use cbb_format::{ChainId, RobotId, SequenceRange};
 use cbb_platform::WorkClass;
 
@@ -63,7 +63,7 @@ pub(crate) async fn confirm_new_targets(loader: &mut Loader<'_>) -> Result<bool,
 /// Looks up the targets of the result's citations, and sets the depth to which they were followed.
 pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryError> {
     for _ in 0..MAX_CONTEXT_ROUNDS {
-        let MissingTargets { mut cited, mut cited_by_urgent, required } = take_new_targets(loader).await?;
+        let MissingTargets { mut cited, cited_by_urgent, required } = take_new_targets(loader).await?;
         let entry_count = loader.count_entries();
         let budget = get_context_budget(loader.session, entry_count);
         let is_affordable = |tokens: &[CitedEntry]| {
@@ -78,11 +78,14 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
         } else {
             let CheckedTargets { confirmed, contradicted } = omit_confirmed_targets(loader, cited).await?;
             tokens.extend(contradicted);
-            cited_by_urgent.retain(|token| confirmed.binary_search(token).is_ok());
-            if is_affordable(&cited_by_urgent) {
-                // They are known to match, so they make no other entry necessary.
-                loader.load_entries(list_entries(loader.session, &cited_by_urgent)).await?;
+            let mut preferred = cited_by_urgent;
+            if loader.scope.needs_proofs {
+                let secret = loader.session.state.fleet.get_digest_secret();
+                preferred.extend(loader.inspect_robots(move |_, robots| list_rare_citations(robots, secret)).await);
             }
+            preferred.retain(|token| confirmed.binary_search(token).is_ok());
+            // They are known to match, so they make no other entry necessary.
+            loader.load_entries(list_entries(loader.session, take_affordable(&preferred, budget))).await?;
         }
         insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
         let entry_count = loader.count_entries();
@@ -102,6 +105,16 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
         Arc::make_mut(&mut loader.header).context_depth += 1;
     }
     if loader.header.selection.include_all_context { load_omitted_targets(loader).await } else { Ok(()) }
+}
+
+/// Returns the leading `tokens` whose targets can be read within `budget` entries.
+fn take_affordable(tokens: &[CitedEntry], budget: u64) -> &[CitedEntry] {
+    let mut blocks = std::collections::BTreeSet::new();
+    let is_affordable = |token: &&CitedEntry| {
+        blocks.insert((token.chain_prefix, token.sequence / BLOCK_ENTRIES));
+        blocks.len() as u64 * BLOCK_ENTRIES <= budget
+    };
+    &tokens[..tokens.iter().take_while(is_affordable).count()]
 }
 
 fn is_skipped(loader: &Loader<'_>, token: &CitedEntry) -> bool {

@@ -106,6 +106,7 @@ impl Session {
     ) -> Result<(Loader<'_>, Vec<RobotPlan>), QueryError> {
         let site = self.resolve_selection(selection).await?;
         let mut loader = Loader::new(self, site, selection.clone());
+        loader.scope.needs_proofs = needs_proofs;
         let needs = self.list_window_needs(site, selection, &loader.pending_findings);
         let entries_per_robot = MAX_ENTRIES_READ_ELSEWHERE / needs.len().max(1) as u64;
         let robot_count = needs.iter().filter(|(_, need)| matches!(need, Need::Window { .. })).count() as u64;
@@ -114,7 +115,6 @@ impl Session {
                 / 4
                 / robot_count.clamp(1, MAX_UNDATED_SHARES),
             min_attested_entries: loader.scope.min_attested_entries.min(entries_per_robot),
-            needs_proofs,
             ..loader.scope.clone()
         };
         let mut plans = self.plan_reads(&scope, needs).await?;

@@ -146,6 +146,7 @@ impl Loader<'_> {
             types: selection.types.clone(),
             include_system: selection.include_system,
             regions: self.header.get_area().list_regions().iter().map(|region| region.to_event_region()).collect(),
+            needs_rare_citations: self.scope.needs_proofs && !selection.include_all_context,
             digest_secret: session.state.fleet.get_digest_secret(),
         };
         let ask_replica = |(plan, request): (RobotPlan, PlanStream)| async move {

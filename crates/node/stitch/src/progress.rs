@@ -188,6 +188,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn confirms_only_entries_that_this_node_examined_and_whose_citations_matched() {
+        let stream = StreamKey { robot: RobotId(1), chain: ChainId([1; 32]), class: StreamClass::Sealed };
+        let (mut progress, mut peer, mut restarted) = <(Progress, Progress, Progress)>::default();
+        let index = progress.get_index(stream) as usize;
+        let source = &mut progress.sources[index];
+        [1000, 2000, 3000].into_iter().for_each(|sequence| source.add_pending(sequence));
+        source.add_examined(SequenceRange::new(0, 4999));
+        source.remove_pending(1000);
+        source.remove_exception(2000);
+        let list_flags = |progress: &Progress| {
+            [0, 1000, 2000, 3000, 4999, 5000].map(|it| progress.get(&stream).unwrap().get_confirmed().contains(it))
+        };
+        let expected = [true, true, false, false, true, false];
+        assert_eq!(list_flags(&progress), expected);
+        peer.merge_checkpoint(progress.create_checkpoint());
+        assert_eq!(list_flags(&peer), [false; 6]);
+        restarted.restore_confirmed(progress.list_confirmed());
+        progress.forget_unsettled();
+        assert_eq!([&restarted, &progress].map(list_flags), [expected; 2]);
+    }
+
+    #[test]
     fn omits_entries_with_pending_citations_from_checkpoint() {
         let stream = StreamKey { robot: RobotId(1), chain: ChainId([1; 32]), class: StreamClass::Sealed };
         let mut progress = Progress::default();

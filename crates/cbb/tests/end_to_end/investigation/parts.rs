@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -146,14 +146,22 @@ async fn node_renders_for_a_user_of_one_site_if_the_evidence_has_a_robot_of_anot
     }
 }
 
-/// Serves one address in front of `cluster`. It ends the first responses with parts early, within their second
-/// section, and refuses the first request for a part.
+/// Serves two addresses in front of `cluster`. It fails each plan after a prefetch frame, refuses the first request for
+/// a part, never answers the second, and ends the next responses early, within their second section.
 async fn start_cutting_proxy(cluster: &TestCluster, remaining_cuts: Arc<AtomicUsize>) -> Client {
-    let client = cluster.nodes.client().clone();
-    let has_refused = Arc::new(AtomicBool::new(false));
-    let forward = async move |uri: axum::http::Uri, body: Bytes| {
-        if uri.path() == PART_PATH && !has_refused.swap(true, Ordering::Relaxed) {
-            return Err(HttpError::new(ErrorCode::RateLimited, "retry later"));
+    let (client, request_count) = (cluster.nodes.client().clone(), Arc::new(AtomicUsize::new(0)));
+    let forward = async move |method: cbb_api::Method, uri: axum::http::Uri, body: Bytes| {
+        if method == cbb_api::Method::GET {
+            return Ok(Body::empty());
+        }
+        if uri.query() == Some("prefetch=true") {
+            let frames = [Frame::Prefetch(PartList { node_url: String::new(), parts: Vec::new() }), Frame::End];
+            return Ok(Body::from(frames.map(|frame| frame.encode(Bytes::new()).concat()).concat()));
+        }
+        match (uri.path() == PART_PATH).then(|| request_count.fetch_add(1, Ordering::Relaxed)) {
+            Some(0) => return Err(HttpError::new(ErrorCode::RateLimited, "retry later")),
+            Some(1) => std::future::pending().await,
+            _ => {}
         }
         let request = Request::new(cbb_api::Method::POST, uri.path()).with_body("application/json", body);
         let response = client.send_request(&request).await.unwrap();
@@ -166,13 +174,14 @@ async fn start_cutting_proxy(cluster: &TestCluster, remaining_cuts: Arc<AtomicUs
         let chunks = [prefix.clone(), section.clone(), prefix, section.slice(..10)];
         Ok(Body::from_stream(stream::iter(chunks.map(Ok::<_, ApiError>))))
     };
-    let url = start_mock_server(|_| axum::Router::new().fallback(forward)).await;
+    let router = axum::Router::new().fallback(forward);
+    let endpoints = vec![start_mock_server(|_| router.clone()).await, start_mock_server(|_| router).await];
     let config = ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
-    Client::new(&ClientConfig { endpoints: vec![url], ..config }).unwrap()
+    Client::new(&ClientConfig { endpoints, ..config }).unwrap()
 }
 
 #[tokio::test]
-async fn export_resumes_when_a_replica_is_unreachable_paused_or_killed() {
+async fn export_resumes_when_a_replica_is_unreachable_late_paused_or_killed() {
     let cluster = start_with_history().await;
     let (client, request) = (cluster.nodes.client().with_preferred_endpoint(0), ExportRequest::new(select_all()));
     let expected = list_payloads(&cluster, client.fetch_bytes(&Request::post(EXPORT_PATH, &request)).await.unwrap());

@@ -79,6 +79,36 @@ async fn keeps_citations_pending_across_a_restart_and_reports_only_the_mismatch(
 }
 
 #[tokio::test]
+async fn large_bundle_has_each_citations_status_and_the_causes_of_urgent_and_rare_events() {
+    let cluster = start_with_robots("[query]\nmemory_mib = 16", &["door", "lift", "cart"]).await;
+    let start = Timestamp::now();
+    let targets = record_with(&cluster, "door", "", &vec![json!({"type": "open", "payload": "x".repeat(1000)}); 12_000]).await;
+    let pending = record_with(&cluster, "lift", "--offline", &[json!({"type": "rise"})]).await;
+    let mut events = vec![json!({"type": "move", "payload": "x".repeat(400)}); 24_000];
+    (0..events.len()).step_by(20).for_each(|index| events[index]["citations"] = json!([targets[index / 2]["token"]]));
+    events[8000]["citations"] = json!([change_hash(&targets[4001]).to_string()]);
+    events[11_000]["citations"] = json!([pending[0]["token"]]);
+    (events[14_000]["type"], events[17_000]["urgent"]) = (json!("brake"), json!(true));
+    record_with(&cluster, "cart", "", &events).await;
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    wait_for_pending(&cluster, 1).await;
+
+    let export = cluster.run(&format!("export {selection} --robot cart --output cart.cbb")).await.assert_success();
+    assert!(export.stderr.contains("citations are of causes that the bundle leaves out"), "{export:?}");
+    assert_eq!(std::fs::read(cluster.get_path("cart.cbb")).unwrap()[b"cbb bundle\n".len() + 1], 6, "it has no parts");
+    let answer = run_query(&cluster, "--bundle cart.cbb --trust-root cluster/trust-root.json").await;
+    let events = || answer["events"].as_array().unwrap().iter();
+    let mut statuses = Vec::from_iter(events().filter_map(|event| event["citations"][0]["status"].as_str()));
+    assert_eq!(statuses.len(), 1200);
+    statuses.retain(|status| *status != "resolved");
+    assert_eq!(statuses, ["mismatch", "pending"]);
+    let causes = Vec::from_iter(events().filter(|event| event["robot"] == "door").map(|event| &event["sequence"]));
+    // A cause comes with the others in its segment.
+    let is_listed = |index: usize| causes.contains(&&targets[index]["sequence"]);
+    assert_eq!([2000, 7000, 8500, 10_500].map(is_listed), [false, true, true, false]);
+}
+
+#[tokio::test]
 async fn reports_fork_when_a_signed_token_contradicts_the_chain() {
     let cluster = start_with_robots("", &["door", "cart"]).await;
     let start = Timestamp::now();

@@ -52,6 +52,7 @@ fn plan_stream(header: &EvidenceHeader, robot: &Robot, segments: &[EvidenceSegme
         types: header.selection.types.clone(),
         include_system: header.selection.include_system,
         regions: header.get_area().list_regions().iter().map(|region| region.to_event_region()).collect(),
+        needs_rare_citations: true,
         digest_secret: DIGEST_SECRET,
     };
     let mut records = Vec::from_iter(segments.iter().map(create_record));
