@@ -1,6 +1,9 @@
 //! Reads a plan, and starts fetching its parts as soon as it names them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use cbb_api::degradation::Degradation;
 use cbb_api::parts::{Frame, FrameReader};
 use cbb_api::{ApiError, Client, HeaderMap, Response};
 use futures::stream::{self, BoxStream};
@@ -10,6 +13,9 @@ use crate::parts::{PartFetcher, start_task};
 
 /// This much of the plan's own sections is received while the parts are.
 const READ_AHEAD_BYTES: usize = 16 << 20;
+
+/// While the node evaluates after a prefetch frame, a health check this slow moves the request to another.
+const HEALTH_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) type Sections = BoxStream<'static, Result<Bytes, ApiError>>;
 
@@ -23,26 +29,27 @@ pub(crate) struct Plan {
     pub(crate) own_sections: Sections,
 }
 
-/// Returns `None` if the node failed after it had started `response`.
+/// Returns `None` if the node failed or was cut off after it had started `response`.
 pub(crate) async fn read_plan(client: &Client, response: Response) -> Result<Option<Plan>, ApiError> {
     let (mut headers, mut fetcher) = (response.headers().clone(), PartFetcher::new(client.clone()));
     let mut reader = FrameReader::new(response);
-    loop {
-        match reader.read_frame().await?.0 {
-            Frame::Prefetch(list) => fetcher.prefetch_parts(list),
-            Frame::Headers(fields) => {
-                let parse_field =
-                    |(name, value): (String, Bytes)| Some((name.parse().ok()?, value[..].try_into().ok()?));
-                headers = fields.into_iter().filter_map(parse_field).collect();
-            }
-            Frame::Parts(list) => {
-                let part_sections = fetcher.stream_sections(list);
-                return Ok(Some(Plan { headers, part_sections, own_sections: read_own_sections(reader) }));
-            }
-            Frame::End => return Ok(None),
-            Frame::Section => return Err(reader.create_error("a section precedes the list of parts")),
+    let mut frame = reader.read_frame().await?.0;
+    if let Frame::Prefetch(list) = frame {
+        fetcher.prefetch_parts(list);
+        let Frame::Headers(fields) = reader.read_frame_while_healthy(HEALTH_TIMEOUT).await?.0 else {
+            return Ok(None);
+        };
+        let parse_field = |(name, value): (String, Bytes)| Some((name.parse().ok()?, value[..].try_into().ok()?));
+        headers = fields.into_iter().filter_map(parse_field).collect();
+        if Degradation::from_headers(&headers).is_some() {
+            return Ok(None);
         }
+        frame = reader.read_frame().await?.0;
     }
+    let Frame::Parts(list) = frame else {
+        return Err(reader.create_error("it has no list of parts"));
+    };
+    Ok(Some(Plan { headers, part_sections: fetcher.stream_sections(list), own_sections: read_own_sections(reader) }))
 }
 
 fn read_own_sections(reader: FrameReader) -> Sections {

@@ -37,7 +37,7 @@ impl SectionSource {
         self.platform.run_blocking(WorkClass::Query, move || job((*charged).as_ref())).boxed()
     }
 
-    /// Returns the sections of the decoded entries.
+    /// Returns the sections of the decoded entries. The first ones are encoded while the reader takes the parts.
     fn stream_robot_sections(&self, redaction: Redaction) -> impl Stream<Item = io::Result<Section>> + use<> {
         let (source, mut jobs, mut entry_count) = (self.clone(), Vec::<Vec<usize>>::new(), JOB_ENTRIES);
         let answer: &Answer = (*self.charged).as_ref();
@@ -57,7 +57,9 @@ impl SectionSource {
                 stream::iter(Vec::from_iter(sections.map(|section| section.map_err(io::Error::other))))
             })
         };
-        stream::iter(jobs).map(start_job).buffer_unordered(MAX_CONCURRENT_SECTIONS).flatten()
+        let mut jobs = jobs.into_iter().map(start_job);
+        let started = Vec::from_iter(jobs.by_ref().take(MAX_CONCURRENT_SECTIONS));
+        stream::iter(started.into_iter().chain(jobs)).buffer_unordered(MAX_CONCURRENT_SECTIONS).flatten()
     }
 
     /// Returns the sections that follow `parts` in a bundle.

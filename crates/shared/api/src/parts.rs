@@ -113,6 +113,14 @@ impl FrameReader {
         Ok((frame, self.read_exact(prefix.get_u64_le() as usize).await?))
     }
 
+    /// Like [`Self::read_frame`], and fails as soon as a health check of the node takes longer than `timeout`.
+    pub async fn read_frame_while_healthy(&mut self, timeout: std::time::Duration) -> Result<(Frame, Bytes), ApiError> {
+        let previous = self.response.health_timeout.replace(timeout);
+        let result = self.read_frame().await;
+        self.response.health_timeout = previous;
+        result
+    }
+
     /// Waits for the end of the response, so that its connection can be used again.
     pub async fn finish(mut self) {
         let _ = self.response.read_chunk().await;

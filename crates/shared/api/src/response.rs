@@ -23,7 +23,7 @@ pub struct Response {
     /// An empty chunk ends the body.
     chunks: mpsc::Receiver<Result<Bytes, ApiError>>,
     /// A health check slower than this interrupts the body. `None` if the body has its own checks.
-    health_timeout: Option<Duration>,
+    pub(crate) health_timeout: Option<Duration>,
     _receiving_task: JoinSet<()>,
 }
 

@@ -229,7 +229,8 @@ async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_o
     let entries = list_entries().await;
     assert_eq!(BTreeSet::from_iter(crate::harness::list_field(&entries, "action")), ["export"].into());
     export.read_to_end().await.unwrap();
-    assert_eq!(list_entries().await, entries);
+    // An entry's `committed` changes by itself, and its hash covers all else.
+    assert_eq!(crate::harness::list_field(&list_entries().await, "hash"), crate::harness::list_field(&entries, "hash"));
 
     let ticket = &fetch_parts(&alice).await[0].ticket;
     let list_refusals = async |client: &Client, request: &Request| {

@@ -82,7 +82,8 @@ async fn keeps_citations_pending_across_a_restart_and_reports_only_the_mismatch(
 async fn large_bundle_has_each_citations_status_and_the_causes_of_urgent_and_rare_events() {
     let cluster = start_with_robots("[query]\nmemory_mib = 16", &["door", "lift", "cart"]).await;
     let start = Timestamp::now();
-    let targets = record_with(&cluster, "door", "", &vec![json!({"type": "open", "payload": "x".repeat(1000)}); 12_000]).await;
+    let targets =
+        record_with(&cluster, "door", "", &vec![json!({"type": "open", "payload": "x".repeat(1000)}); 12_000]).await;
     let pending = record_with(&cluster, "lift", "--offline", &[json!({"type": "rise"})]).await;
     let mut events = vec![json!({"type": "move", "payload": "x".repeat(400)}); 24_000];
     (0..events.len()).step_by(20).for_each(|index| events[index]["citations"] = json!([targets[index / 2]["token"]]));

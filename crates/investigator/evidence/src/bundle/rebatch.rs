@@ -186,10 +186,14 @@ impl GroupWriter {
         self.builder.reset(first.chain, first.sequences.first, first.previous_hash);
         for part in group {
             self.scratch.decode_unverified(part.segment)?;
+            let has_withheld = part.withheld.overlaps(part.segment.sequences);
+            let mut digests =
+                if has_withheld { self.scratch.compute_payload_digests() } else { Vec::new() }.into_iter();
             for entry in self.scratch.iter_entries() {
-                let sequence = entry.header.sequence;
+                let (sequence, digest) =
+                    (entry.header.sequence, entry.payload.get_bytes().and_then(|_| digests.next()));
                 let payload = if part.withheld.contains(sequence) {
-                    Payload::Redacted { digest: entry.payload.compute_digest(sequence) }
+                    Payload::Redacted { digest: digest.unwrap_or_else(|| entry.payload.compute_digest(sequence)) }
                 } else if concealed.contains(sequence) {
                     entry.payload.conceal_seed(sequence)
                 } else {

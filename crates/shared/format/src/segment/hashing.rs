@@ -46,6 +46,13 @@ pub(super) fn compute_midstates(segments: &[&DecodedSegment], midstates: &mut Ve
     flush_prefixes(&mut prefixes, &mut prefix_ends);
 }
 
+impl DecodedSegment {
+    /// Returns the salted digest of each payload that is not redacted.
+    pub fn compute_payload_digests(&self) -> Vec<Hash> {
+        compute_payload_digests(HashBackend::detect(), &[self], self.rows.len())
+    }
+}
+
 /// Returns the salted digest of each payload that is not redacted.
 fn compute_payload_digests(backend: HashBackend, segments: &[&DecodedSegment], entry_count: usize) -> Vec<Hash> {
     let mut salt_messages = Vec::with_capacity(entry_count);
