@@ -22,7 +22,7 @@ impl Degradation {
     }
 
     /// Returns `None` for a response that is not degraded.
-    pub(crate) fn from_headers(headers: &HeaderMap) -> Option<Self> {
+    pub fn from_headers(headers: &HeaderMap) -> Option<Self> {
         Some(Self {
             has_quorum: headers.get(CAUSE_HEADER)? == "registry",
             registry_version: headers.get(VERSION_HEADER)?.to_str().ok()?.parse().ok()?,
