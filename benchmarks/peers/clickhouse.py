@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import Any
 
 import chdb
-import pyarrow as pa
 from chdb.session import Session
 
 from recorder import Selection
@@ -29,22 +28,28 @@ def find_busiest_robots(event_directory: Path, robot_count: int) -> Selection:
 
 
 class ClickHouse:
-    """A database in `directory` with the events of `event_directory`."""
+    """A database in `directory`."""
 
-    def __init__(self, directory: Path, event_directory: Path, codec: str) -> None:
+    def __init__(self, directory: Path) -> None:
         self.session = Session(str(directory))
+        self.session.query("SET output_format_arrow_string_as_string = 0")
+
+    def load_table(self, event_directory: Path, codec: str) -> str:
+        """Returns the name of a new table with the events of `event_directory`."""
+        table = f"events_{codec.encode().hex()}"
         self.session.query(
-            "CREATE TABLE events (robot LowCardinality(String), sequence UInt64 CODEC(Delta, LZ4),"
-            f" type LowCardinality(String), payload String CODEC({codec}),"
-            " time Int64 CODEC(Delta, LZ4), site LowCardinality(String))"
-            " ENGINE = MergeTree ORDER BY (robot, time) SETTINGS index_granularity = 1024"
+            f"CREATE TABLE {table} (robot LowCardinality(String),"
+            " sequence UInt64 CODEC(Delta, LZ4), type LowCardinality(String),"
+            f" payload String CODEC({codec}), time Int64 CODEC(Delta, LZ4),"
+            " site LowCardinality(String)) ENGINE = MergeTree ORDER BY (robot, time)"
+            " SETTINGS index_granularity = 1024, old_parts_lifetime = 0"
         )
         self.session.query(
-            "INSERT INTO events SELECT * FROM file({pattern:String})",
+            f"INSERT INTO {table} SELECT * FROM file({{pattern:String}})",
             params={"pattern": str(event_directory / "*.parquet")},
         )
-        self.session.query("OPTIMIZE TABLE events FINAL")
-        self.session.query("SET output_format_arrow_string_as_string = 0")
+        self.session.query(f"OPTIMIZE TABLE {table} FINAL")
+        return table
 
     def close(self) -> None:
         self.session.close()
@@ -52,16 +57,13 @@ class ClickHouse:
     def get_version(self) -> str:
         return version("chdb-core")
 
-    def run_query(self, selection: Selection, output_format: str = "Native") -> Any:
+    def run_query(self, table: str, selection: Selection, output_format: str = "Native") -> Any:
         """Returns the selected events in time order, by default in the fastest format."""
         return self.session.query(
-            "SELECT robot, sequence, type, payload, time FROM events"
+            f"SELECT robot, sequence, type, payload, time FROM {table}"
             " WHERE robot IN {robots:Array(String)}"
             f" AND time BETWEEN {selection.start_s * 10**9} AND {selection.end_s * 10**9}"
             " ORDER BY time",
             output_format,
             params={"robots": str(list(selection.robots))},
         )
-
-    def query_events(self, selection: Selection) -> pa.Table:
-        return self.run_query(selection, "ArrowTable")

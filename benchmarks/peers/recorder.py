@@ -87,7 +87,16 @@ class Recorder:
         context = ssl.create_default_context(cadata=self.client_config["ca_certificate"])
         return HTTPSConnection(urlsplit(self.client_config["endpoints"][0]).netloc, context=context)
 
-    def export_bundle(self, selection: Selection) -> None:
+    def export_with_client(self, selection: Selection) -> None:
+        """Runs `cbb export`, which reads from all replicas. Its start and its file count."""
+        path = self.directory / "incident.cbb"
+        self.run_command("export", *selection.to_arguments(), f"--output={path}")
+        path.unlink()
+
+    def query_parquet(self, selection: Selection) -> bytes:
+        return self.run_command("query", *selection.to_arguments(), "--format=parquet")
+
+    def export_from_one_node(self, selection: Selection) -> None:
         """Downloads the selected events with their proof, over a connection that stays open."""
         headers = {
             "authorization": f"Bearer {self.client_config['token']}",
@@ -104,7 +113,7 @@ class Recorder:
 
     def query_events(self, selection: Selection) -> pa.Table:
         """Returns the selected events. `time` is the middle of an event's interval, in ns."""
-        output = self.run_command("query", *selection.to_arguments(), "--format=parquet")
+        output = self.query_parquet(selection)
         events = pq.read_table(pa.BufferReader(output), filters=~pc.field("context"))
         earliest, latest = (events[name].cast(pa.int64()) for name in ("earliest", "latest"))
         events = events.select(["robot", "sequence", "type", "payload"])
