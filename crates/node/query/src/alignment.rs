@@ -8,7 +8,7 @@ use cbb_evidence::{DecodedRobot, EvidenceSegment};
 use cbb_format::{ChainId, RobotId, SequenceSet};
 use cbb_merkle::{LogProofs, RangeLeaf};
 use cbb_platform::WorkClass;
-use cbb_transparency::{ProofRequest, RangeRequest, Transparency};
+use cbb_transparency::RangeRequest;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::Instant;
 
@@ -17,22 +17,10 @@ use crate::context::confirm_new_targets;
 use crate::early_proofs::{EarlyProofs, start_reading_clock_bound};
 use crate::loader::Loader;
 use crate::messages::{ChainNeed, Need};
-use crate::session::Session;
+use crate::proof_source::{ProofSource, group_leaves};
 
-/// How long the proofs of what is already logged may take to assemble.
-const ASSEMBLY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_READS: usize = 32;
 const MAX_ALIGNMENT_ROUNDS: usize = 32;
-
-/// Where one attempt of an export gets its proofs.
-#[derive(Clone)]
-pub(crate) struct ProofSource {
-    pub(crate) transparency: Transparency,
-    /// The roster is not from before this time, even if the window ended earlier.
-    pub(crate) min_roster_time: i64,
-    /// On a node that is cut off from the control plane, when the export goes without further proofs.
-    pub(crate) outage_deadline: Option<Instant>,
-}
 
 /// Returns the proofs of the loaded evidence, once every citation of its result has been looked up.
 ///
@@ -93,56 +81,12 @@ async fn align_evidence(
     Ok(proofs)
 }
 
-impl Session {
-    pub(crate) fn get_time(&self) -> i64 {
-        self.engine.platform.clock.get_wall_time()
-    }
-}
-
 fn list_loaded_runs(loader: &Loader<'_>) -> Vec<RangeRequest> {
     let requests = loader.robots.iter().flat_map(|(&robot, loaded)| {
         let runs = loaded.list_runs(&loader.header).into_iter();
         runs.map(move |run| RangeRequest { robot, chain: run.chain, sequences: run.sequences })
     });
     requests.collect()
-}
-
-impl ProofSource {
-    /// Asks for the proofs of `ranges`, and of the roster unless the evidence is a hash path.
-    pub(crate) fn create_request(
-        &self,
-        loader: &Loader<'_>,
-        ranges: Vec<RangeRequest>,
-        timeout: Duration,
-    ) -> ProofRequest {
-        let (session, header) = (loader.session, &loader.header);
-        let site = session.state.sites.get_by_name(&header.selection.site).filter(|_| header.path.is_empty());
-        let window_end_ns = header.selection.to.min(session.get_time()).max(self.min_roster_time);
-        ProofRequest { site: site.map(|site| site.id), window_end_ns, ranges, timeout }
-    }
-
-    /// Returns when a read of the log that first waits for up to `timeout` is abandoned.
-    pub(crate) fn get_deadline(&self, timeout: Duration) -> Instant {
-        self.outage_deadline.unwrap_or_else(|| Instant::now() + timeout + ASSEMBLY_TIMEOUT)
-    }
-
-    /// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
-    pub(crate) async fn request_proofs(&self, request: ProofRequest) -> LogProofs {
-        let result =
-            tokio::time::timeout_at(self.get_deadline(request.timeout), self.transparency.prove(&request)).await;
-        let result = result.map_err(|error| error.to_string()).and_then(|it| it.map_err(|error| error.to_string()));
-        result.inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs")).unwrap_or_default()
-    }
-}
-
-pub(crate) fn group_leaves(session: &Session, proofs: &LogProofs) -> BTreeMap<RobotId, Vec<RangeLeaf>> {
-    let mut leaves: BTreeMap<RobotId, Vec<RangeLeaf>> = BTreeMap::new();
-    for leaf in proofs.iter_leaves() {
-        if let Some(robot) = session.state.robots.get_by_chain(&ChainId(leaf.chain)) {
-            leaves.entry(robot.id).or_default().push(*leaf);
-        }
-    }
-    leaves
 }
 
 /// Extends each run to the end of its last leaf.
@@ -158,7 +102,7 @@ async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), Q
             chains.into_iter().map(|(chain, sequences)| ChainNeed { chain, sequences, min_boot: u32::MAX }).collect();
         (!needs.is_empty()).then_some((session.state.robots.get(*id)?.clone(), Need::Entries(needs)))
     });
-    let plans = session.plan_reads(&loader.scope, needs.collect()).await?;
+    let plans = session.planner.plan_reads(&loader.scope, needs.collect()).await?;
     let mut plans: BTreeMap<RobotId, _> = plans.into_iter().map(|plan| (plan.robot.id, plan)).collect();
 
     let with_entries = loader.robots.extract_if(.., |_, robot| robot.get_entry_count() > 0);
@@ -167,7 +111,7 @@ async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), Q
         .collect();
     let align = |(id, mut robot, leaves, plan): (RobotId, DecodedRobot, Vec<RangeLeaf>, _)| async move {
         let remainders: Vec<EvidenceSegment> = match &plan {
-            Some(plan) => session.fetch_segments(plan).await?.segments,
+            Some(plan) => session.fetcher.fetch_segments(plan).await?.segments,
             None => Vec::new(),
         };
         if leaves.is_empty() && robot.get_clock_error_bound() == header.site.clock_error_bound_ns {
@@ -175,7 +119,7 @@ async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), Q
         }
         let header = header.clone();
         let job = move || robot.align_with_log(&header, &leaves, remainders).map(|()| (id, robot));
-        Ok::<_, QueryError>(session.engine.platform.run_blocking(WorkClass::Query, job).await?)
+        Ok::<_, QueryError>(session.platform.run_blocking(WorkClass::Query, job).await?)
     };
     let aligned: Vec<_> =
         futures::stream::iter(jobs).map(align).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;

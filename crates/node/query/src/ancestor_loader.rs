@@ -96,7 +96,7 @@ pub(crate) async fn load_ancestors(
         let listed = ancestry.listed.iter().map(|id| answer.get_event_by_id(*id));
         // What led to an event of another site is not the caller's to know.
         let listed = Vec::from_iter(listed.filter(|it| session.sites.overlaps(it.robot_record(), it.interval())));
-        let max_count = session.engine.options.count_memory_entries() / MEMORY_SHARE;
+        let max_count = session.options.count_memory_entries() / MEMORY_SHARE;
         let spare_count = max_count.saturating_sub(loader.count_entries());
         let is_complete = reads.plan_round(&ancestry, &listed, lookback, spare_count);
         if !reads.has_next {

@@ -99,14 +99,14 @@ impl SectionSource {
 
 impl QueryResult {
     fn create_source(&self) -> SectionSource {
-        SectionSource { platform: self.engine.platform.clone(), charged: self.charged.clone() }
+        SectionSource { platform: self.platform.clone(), charged: self.charged.clone() }
     }
 
     /// Starts streaming the answer's bundle, signed with the recorder's key.
     pub fn into_bundle(self, issuer: &PartIssuer, sources: BundleSources) -> Body {
         let parts = issuer.issue_for_answer(self.get_answer());
         let last_sections = self.create_source().stream_bundle_sections(issuer, &parts, sources);
-        let part_sections = self.engine.stream_sections(parts.requests, MAX_CONCURRENT_SECTIONS);
+        let part_sections = issuer.engine.0.stream_sections(parts.requests, MAX_CONCURRENT_SECTIONS);
         let body = stream::iter([Ok(BundleWriter::new().start())]).chain(part_sections).chain(last_sections);
         start_body(body, self.slot)
     }

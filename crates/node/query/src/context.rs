@@ -11,32 +11,17 @@ use cbb_format::{ChainId, RobotId, SequenceRange};
 use cbb_platform::WorkClass;
 
 use crate::QueryError;
-use crate::loader::{EntrySet, Loader};
+use crate::context_budget::{BLOCK_ENTRIES, MAX_ENTRIES_FOR_DEEPER_CONTEXT, estimate_read_entries, get_context_budget};
+use crate::loader::{EntrySet, HandledTokens, Loader};
 use crate::session::Session;
 use crate::targets::TargetStatus;
 
 /// Cited ancestors are followed this many citations deep while the evidence is small.
 const MAX_CONTEXT_DEPTH: u8 = 16;
-/// With more loaded entries, context is not followed any deeper.
-pub(crate) const MAX_ENTRIES_FOR_DEEPER_CONTEXT: u64 = 20_000;
 /// The most rounds of reading citation targets. Unmerged citations can need more than the depth.
 const MAX_CONTEXT_ROUNDS: usize = 64;
-/// Context is loaded if the evidence stays below this many entries, or grows by less than an eighth.
-const AFFORDABLE_ENTRIES: u64 = 200_000;
-/// Context takes at most one part in this many of the entries that fit in query memory.
-const MEMORY_SHARE: u64 = 16;
-/// About how many entries a block has, all of which are read for one target.
-const BLOCK_ENTRIES: u64 = 512;
 /// The chains whose segments are in memory at once while all context is loaded.
 const CHAINS_PER_BATCH: usize = 48;
-
-/// The tokens that earlier rounds have handled. Both lists are sorted.
-#[derive(Default)]
-pub(crate) struct HandledTokens {
-    looked_up: Vec<CitedEntry>,
-    /// A token that was only confirmed is still loaded if an unmerged citation has it.
-    loaded: Vec<CitedEntry>,
-}
 
 /// Returns the missing targets that no earlier round has handled, and marks them as looked up.
 async fn take_new_targets(loader: &mut Loader<'_>) -> Result<MissingTargets, QueryError> {
@@ -65,7 +50,7 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
     for _ in 0..MAX_CONTEXT_ROUNDS {
         let MissingTargets { mut cited, cited_by_urgent, required } = take_new_targets(loader).await?;
         let entry_count = loader.count_entries();
-        let budget = get_context_budget(loader.session, entry_count);
+        let budget = get_context_budget(&loader.session.options, entry_count);
         let is_affordable = |tokens: &[CitedEntry]| {
             estimate_read_entries(tokens.iter().map(|token| (token.chain_prefix, token.sequence))) <= budget
         };
@@ -118,17 +103,11 @@ fn take_affordable(tokens: &[CitedEntry], budget: u64) -> &[CitedEntry] {
 }
 
 fn is_skipped(loader: &Loader<'_>, token: &CitedEntry) -> bool {
-    let cited = (!loader.scope.types.is_empty()).then(|| loader.session.find_cited_chain(token)).flatten();
+    let cited = (!loader.scope.types.is_empty()).then(|| loader.session.shards.find_cited_chain(token)).flatten();
     cited.is_some_and(|(chain, robot)| {
         let mut skipped = loader.robots.get(&robot.id).into_iter().flat_map(|robot| robot.get_skipped_entries());
         skipped.any(|(other, skipped)| *other == chain && skipped.sequences.contains(token.sequence))
     })
-}
-
-/// Returns how many entries may be read as the context of `entry_count` entries.
-pub(crate) fn get_context_budget(session: &Session, entry_count: u64) -> u64 {
-    let max_count = session.engine.options.count_memory_entries() / MEMORY_SHARE;
-    AFFORDABLE_ENTRIES.saturating_sub(entry_count).max(entry_count / 8).min(max_count)
 }
 
 /// Splits `tokens` into runs of one chain, and skips those of unregistered chains.
@@ -137,7 +116,7 @@ fn group_by_chain<'a>(
     tokens: &'a [CitedEntry],
 ) -> impl Iterator<Item = (ChainId, &'a [CitedEntry])> {
     let runs = tokens.chunk_by(|left, right| left.chain_prefix == right.chain_prefix);
-    runs.filter_map(|run| Some((session.find_cited_chain(&run[0])?.0, run)))
+    runs.filter_map(|run| Some((session.shards.find_cited_chain(&run[0])?.0, run)))
 }
 
 fn list_entries(session: &Session, tokens: &[CitedEntry]) -> EntrySet {
@@ -158,7 +137,7 @@ async fn load_omitted_targets(loader: &mut Loader<'_>) -> Result<(), QueryError>
             sequences
                 .iter()
                 .for_each(|&sequence| entries.insert(*chain, SequenceRange::new(sequence, sequence), u32::MAX));
-            let id = session.find_cited_robot(chain).map(|robot| robot.id);
+            let id = session.shards.find_cited_robot(chain).map(|robot| robot.id);
             let is_new = |id: &RobotId| loader.robots.get(id).is_none_or(|robot| robot.get_entry_count() == 0);
             new_robots.extend(id.filter(is_new).map(|id| (id, sequences.clone())));
         }
@@ -168,7 +147,7 @@ async fn load_omitted_targets(loader: &mut Loader<'_>) -> Result<(), QueryError>
             let header = loader.header.clone();
             jobs.extend(loader.robots.remove(&id).map(|mut robot| {
                 let reduce = move || robot.reduce_to_excerpts(&header, &sequences).map(|()| (id, robot));
-                session.engine.platform.run_blocking(WorkClass::Query, reduce)
+                session.platform.run_blocking(WorkClass::Query, reduce)
             }));
         }
         loader.robots.extend(futures::future::try_join_all(jobs).await?);
@@ -179,13 +158,6 @@ async fn load_omitted_targets(loader: &mut Loader<'_>) -> Result<(), QueryError>
 fn insert_sorted(tokens: &mut Vec<CitedEntry>, new_tokens: &[CitedEntry]) {
     tokens.extend_from_slice(new_tokens);
     tokens.sort();
-}
-
-/// Returns about how many entries must be read for the sorted chain prefixes and sequences of `targets`.
-pub(crate) fn estimate_read_entries(targets: impl Iterator<Item = (u64, u64)>) -> u64 {
-    let mut previous = None;
-    let blocks = targets.map(|(chain_prefix, sequence)| (chain_prefix, sequence / BLOCK_ENTRIES));
-    blocks.filter(|&block| previous.replace(block) != Some(block)).count() as u64 * BLOCK_ENTRIES
 }
 
 /// The tokens whose targets the replicas hold. Both lists are sorted.
@@ -203,7 +175,8 @@ async fn omit_confirmed_targets(
     let session = loader.session;
     let chains = group_by_chain(session, &tokens).map(|(chain, _)| chain).collect();
     let known = std::mem::take(&mut loader.target_statuses);
-    let (statuses, ()) = futures::try_join!(session.check_targets(&tokens, &known), loader.load_records(chains))?;
+    let (statuses, ()) =
+        futures::try_join!(session.shards.check_targets(&tokens, &known), loader.load_records(chains))?;
 
     let list_tokens = |listed: &[TargetStatus]| {
         Vec::from_iter(tokens.iter().zip(&statuses).filter(|row| listed.contains(row.1)).map(|row| *row.0))

@@ -13,9 +13,9 @@ use cbb_platform::WorkClass;
 use cbb_transparency::RangeRequest;
 use futures::future::BoxFuture;
 
-use crate::alignment::ProofSource;
 use crate::loader::Loader;
 use crate::plan::RobotPlan;
+use crate::proof_source::ProofSource;
 use crate::session::Session;
 
 /// The proofs of some ranges.
@@ -32,7 +32,7 @@ pub(crate) fn start_reading_clock_bound(session: &Session, proofs: &LogProofs) -
     let rosters: Vec<_> = rosters.map(|proof| proof.roster.clone()).collect();
     let find_bound =
         move || rosters.iter().filter_map(|bytes| Some(Roster::decode(bytes).ok()?.site.clock_error_bound_ns)).max();
-    Box::pin(session.engine.platform.run_blocking(WorkClass::Query, find_bound))
+    Box::pin(session.platform.run_blocking(WorkClass::Query, find_bound))
 }
 
 fn get_leaf_range(leaf: &RangeLeaf) -> (ChainId, SequenceRange) {

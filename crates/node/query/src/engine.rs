@@ -1,16 +1,14 @@
 //! The query engine of one node: its limits, and the attempts of each query.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_causality::Window;
 use cbb_consensus::Control;
 use cbb_control_state::ControlState;
 use cbb_evidence::{Answer, EvidenceError, Selection, SiteScope};
-use cbb_format::{ChainId, NodeId, RobotId, TimeInterval};
+use cbb_format::ChainId;
 use cbb_platform::{Permit, Platform, WorkClass};
 use cbb_protocol::Mesh;
 use cbb_replica::Replica;
@@ -18,105 +16,30 @@ use cbb_storage::Store;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::cluster::Cluster;
+use crate::fetch::Fetcher;
+use crate::handlers::register_handlers;
 use crate::holders::HolderClient;
-use crate::service::Service;
+use crate::planner::Planner;
 use crate::session::Session;
+use crate::shard_client::ShardClient;
 use crate::timing::PhaseTimer;
-use crate::{EventList, QueryError, QueryResult, Question, Search};
+use crate::{EventList, QueryError, QueryOptions, QueryResult, QueryStats, Question, Search};
 
 /// A client reads three parts at a time from each replica, and some from two.
 const PARTS_PER_OPEN_QUERY: usize = 6;
 /// A query starts again when a replica set changes or a replica fails under it.
 const MAX_ATTEMPTS: usize = 3;
-/// How long a query waits for the Raft leader before it uses the cached state and says so, if no
-/// majority of the voters is live.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
-const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long a query waits for the registration of a saved chain. It covers an election.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
-/// The timeout of a call to a live node. It allows for reads from the archive.
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// The timeout of a call to a node that the failure detector reports as down.
-const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a query waits for its turn to gather evidence.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The memory of one evaluated entry, without its compressed bytes and its citations.
-const MIN_ENTRY_BYTES: u64 = 250;
-
-/// The limits of a node's queries.
-#[derive(Clone, Debug)]
-pub struct QueryOptions {
-    /// Where answers continue that do not fit in `memory_bytes`.
-    pub spill_directory: PathBuf,
-    /// The memory of all answers together.
-    pub memory_bytes: u64,
-    /// The size of all spill files together.
-    pub spill_bytes: u64,
-    /// The most queries that gather evidence at once.
-    pub max_running_queries: usize,
-    /// The most queries that wait, run or send their response.
-    pub max_open_queries: usize,
-}
-
-impl QueryOptions {
-    /// The default of `memory_bytes`.
-    pub const DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
-
-    /// Returns the default limits.
-    pub fn new(spill_directory: impl Into<PathBuf>) -> Self {
-        Self {
-            spill_directory: spill_directory.into(),
-            memory_bytes: Self::DEFAULT_MEMORY_BYTES,
-            spill_bytes: 64 << 30,
-            max_running_queries: 8,
-            max_open_queries: 128,
-        }
-    }
-
-    /// Returns the limits that the node's process must apply with [`cbb_spill::set_limits`].
-    pub fn get_spill_limits(&self) -> cbb_spill::Limits {
-        let directory = self.spill_directory.clone();
-        cbb_spill::Limits { heap_bytes: self.memory_bytes, file_bytes: self.spill_bytes, directory }
-    }
-
-    /// Returns the number of entries that could fit in memory. It scales the optional parts of an answer.
-    pub(crate) fn count_memory_entries(&self) -> u64 {
-        self.memory_bytes / MIN_ENTRY_BYTES
-    }
-
-    /// Returns the number of entries beyond which a query cannot fit in memory and spill files together.
-    pub(crate) fn get_max_entry_count(&self) -> u64 {
-        (self.memory_bytes.saturating_add(self.spill_bytes) / MIN_ENTRY_BYTES).min(u32::MAX.into())
-    }
-
-    pub(crate) fn refuse_entry_count(&self, entry_count: u64) -> QueryError {
-        let limit = self.get_max_entry_count();
-        QueryError::TooLarge(format!("it reads at least {entry_count} entries, and the limit is {limit}"))
-    }
-}
-
-/// Counters since the node started.
-#[derive(Debug, Default)]
-pub struct QueryStats {
-    /// Queries, exports, explanations and searches that were answered.
-    pub answered_count: AtomicU64,
-    /// Those that were refused for overload.
-    pub refused_count: AtomicU64,
-    /// Attempts that started again.
-    pub retried_count: AtomicU64,
-    /// Bytes of records read from replicas.
-    pub read_bytes: AtomicU64,
-    /// Records that a query found on one replica and wrote to a quorum.
-    pub repaired_record_count: AtomicU64,
-}
 
 pub(crate) struct Engine {
-    pub(crate) platform: Platform,
-    pub(crate) mesh: Mesh,
-    pub(crate) control: Control,
-    pub(crate) replica: Replica,
-    pub(crate) options: QueryOptions,
-    pub(crate) stats: QueryStats,
+    pub(crate) cluster: Arc<Cluster>,
+    replica: Replica,
+    options: Arc<QueryOptions>,
+    pub(crate) stats: Arc<QueryStats>,
     open_slots: Arc<Semaphore>,
     /// One for each part that is being sent.
     pub(crate) part_slots: Arc<Semaphore>,
@@ -126,49 +49,14 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    /// Returns whether the leader or a majority of the voters confirms that this node's state is the latest.
-    async fn confirm_state(&self) -> bool {
-        if self.control.get_state().state_archive.is_rolled_back {
-            return false;
-        }
-        let ask_voters = async {
-            loop {
-                tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
-                let confirmation = self.control.confirm_version_without_leader();
-                if tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await == Ok(true) {
-                    return true;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            is_confirmed = self.confirm_state_with_leader() => is_confirmed,
-            is_confirmed = ask_voters => is_confirmed,
-        }
-    }
-
-    async fn confirm_state_with_leader(&self) -> bool {
-        let start = tokio::time::Instant::now();
-        loop {
-            let timeout = CONFIRMATION_TIMEOUT + start.elapsed() / 2;
-            if matches!(tokio::time::timeout(timeout, self.control.confirm_version()).await, Ok(Ok(_))) {
-                return true;
-            }
-            if !self.control.can_expect_leader(start) {
-                return false;
-            }
-            tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
-        }
-    }
-
     /// Returns whether the registry has `chain` within [`REGISTRATION_TIMEOUT`]. This node's state can
     /// lag, and a chain that was saved during an outage is registered after it.
     async fn wait_for_registration(&self, robot: &str, chain: ChainId) -> bool {
-        let is_unregistered = |chain: &ChainId| self.control.get_state().robots.get_by_chain(chain).is_none();
+        let is_unregistered = |chain: &ChainId| self.cluster.control.get_state().robots.get_by_chain(chain).is_none();
         if self.overdue_chains.lock().get(robot).is_some_and(is_unregistered) {
             return false;
         }
-        let mut states = self.control.subscribe();
+        let mut states = self.cluster.control.subscribe();
         let registration =
             states.wait_for(|state| state.robots.get_by_chain(&chain).is_some_and(|it| it.name == robot));
         let is_registered = tokio::time::timeout(REGISTRATION_TIMEOUT, registration).await.is_ok_and(|it| it.is_ok());
@@ -176,21 +64,6 @@ impl Engine {
             self.overdue_chains.lock().insert(robot.to_owned(), chain);
         }
         is_registered
-    }
-
-    /// Sorts `nodes` so that this node comes first, and nodes that are down come last.
-    pub(crate) fn sort_by_preference(&self, nodes: &mut [NodeId]) {
-        let (local_node, control) = (self.mesh.get_node_id(), &self.control);
-        nodes.sort_by_cached_key(|&node| (node != local_node, !control.is_node_live(node)));
-    }
-
-    pub(crate) fn get_call_timeout(&self, node: NodeId) -> Duration {
-        let is_live = node == self.mesh.get_node_id() || self.control.is_node_live(node);
-        if is_live { CALL_TIMEOUT } else { SUSPECT_CALL_TIMEOUT }
-    }
-
-    pub(crate) fn prioritize(&self, robots: Vec<RobotId>, window: Window) {
-        self.replica.prioritize(&robots, TimeInterval { earliest: window.from, latest: window.to });
     }
 }
 
@@ -216,18 +89,16 @@ impl QueryEngine {
         verdicts: cbb_stitch::Verdicts,
         options: QueryOptions,
     ) -> Self {
-        Service::register(platform.clone(), &mesh, control.clone(), store, replica.clone(), verdicts);
+        register_handlers(platform.clone(), &mesh, control.clone(), store, replica.clone(), verdicts);
         platform.scheduler.queries.set_capacity(options.max_running_queries, usize::MAX);
         Self(Arc::new(Engine {
-            platform,
-            mesh,
-            control,
+            cluster: Arc::new(Cluster { platform, mesh, control }),
             replica,
-            stats: QueryStats::default(),
+            stats: Arc::default(),
             open_slots: Arc::new(Semaphore::new(options.max_open_queries)),
             part_slots: Arc::new(Semaphore::new(PARTS_PER_OPEN_QUERY * options.max_open_queries)),
             overdue_chains: Mutex::default(),
-            options,
+            options: Arc::new(options),
         }))
     }
 
@@ -326,7 +197,7 @@ impl ScopedEngine {
 
     /// Returns a slot among the open queries and one among the running queries.
     async fn acquire_slots(&self) -> Result<(OwnedSemaphorePermit, Permit), QueryError> {
-        let (open_slot, running_slots) = (self.acquire_open_slot()?, &self.0.platform.scheduler.queries);
+        let (open_slot, running_slots) = (self.acquire_open_slot()?, &self.0.cluster.platform.scheduler.queries);
         let running_slot =
             running_slots.acquire_within((WorkClass::Query, self.2), 1, QUEUE_TIMEOUT).await.ok_or_else(|| {
                 let count = running_slots.get_held();
@@ -365,13 +236,16 @@ impl ScopedEngine {
                 continue;
             }
             let (answer, output) = result?;
-            return Ok((QueryResult::new(session, answer, slot), output));
+            return Ok((
+                QueryResult::new(session.platform, answer, slot, session.timer.format_server_timing()),
+                output,
+            ));
         }
     }
 
     /// Starts a session that reads only indexes, and takes whatever replicas answer.
     pub(crate) async fn start_lookup_session(&self) -> Session {
-        self.create_session(self.0.confirm_state().await, true)
+        self.create_session(self.0.cluster.confirm_state().await, true)
     }
 
     /// Runs `attempt` while the state that it uses is being confirmed, and again if that state was outdated.
@@ -382,8 +256,8 @@ impl ScopedEngine {
         let session = self.create_session(true, is_last_attempt);
         let (state, timer) = (session.state.clone(), session.timer.clone());
         let confirmation = async {
-            let is_confirmed = self.0.confirm_state().await;
-            let is_current = is_confirmed && has_same_registry(&state, &self.0.control.get_state());
+            let is_confirmed = self.0.cluster.confirm_state().await;
+            let is_current = is_confirmed && has_same_registry(&state, &self.0.cluster.control.get_state());
             is_current.then_some(()).ok_or(is_confirmed)
         };
         let result = tokio::try_join!(biased; confirmation, async { Ok(attempt(session).await) });
@@ -395,17 +269,27 @@ impl ScopedEngine {
     }
 
     fn create_session(&self, is_state_confirmed: bool, is_last_attempt: bool) -> Session {
-        let engine = self.0.clone();
-        Session {
-            timer: Arc::new(PhaseTimer::new()),
-            sites: self.1.clone(),
-            user: self.2,
-            holders: Arc::new(HolderClient::new(engine.clone())),
-            is_state_confirmed,
-            state: engine.control.get_state(),
+        let Engine { cluster, replica, options, stats, .. } = &*self.0;
+        let (platform, state, sites) = (cluster.platform.clone(), cluster.control.get_state(), self.1.clone());
+        let shards = ShardClient { cluster: cluster.clone(), state: state.clone(), user: self.2, is_last_attempt };
+        let fetcher = Arc::new(Fetcher {
+            platform: platform.clone(),
+            holders: HolderClient::new(cluster.clone()),
+            replica: replica.clone(),
+            stats: stats.clone(),
             is_last_attempt,
+        });
+        Session {
+            planner: Planner { shards: shards.clone(), fetcher: fetcher.clone(), sites: sites.clone() },
+            options: options.clone(),
+            timer: Arc::new(PhaseTimer::new()),
             is_listing: false,
-            engine,
+            platform,
+            state,
+            sites,
+            is_state_confirmed,
+            shards,
+            fetcher,
         }
     }
 }

@@ -44,6 +44,10 @@ impl From<EvidenceError> for QueryError {
 }
 
 impl QueryError {
+    pub(crate) fn from_entry_count(entry_count: u64) -> Self {
+        Self::TooLarge(format!("it reads at least {entry_count} entries"))
+    }
+
     /// Makes an error retryable if an outdated registry can have caused it.
     pub(crate) fn account_for_registry(self, is_registry_confirmed: bool) -> Self {
         use EvidenceError::{UnregisteredChain, UnregisteredKey};

@@ -319,7 +319,7 @@ async fn load_path(
     let mut is_exhaustive = true;
     for mut search in searches {
         for attempt in 1..=MAX_PATH_ATTEMPTS {
-            let spans = match search.run(loader.session).await? {
+            let spans = match search.run(&loader.session.shards).await? {
                 SearchOutcome::Found(spans) => spans,
                 SearchOutcome::NotFound { is_exhaustive: is_search_exhaustive } => {
                     is_exhaustive &= is_search_exhaustive;

@@ -11,10 +11,11 @@ use cbb_transparency::{COSIGNATURE_TIMEOUT, Transparency};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::alignment::{ProofSource, prove_evidence};
+use crate::alignment::prove_evidence;
 use crate::context::confirm_new_targets;
 use crate::early_proofs::EarlyProofs;
 use crate::loader::Loader;
+use crate::proof_source::ProofSource;
 use crate::seal_proofs::SealProofs;
 use crate::session::Session;
 use crate::streaming::iter_planned_entries;
@@ -84,7 +85,7 @@ impl ScopedEngine {
         log: &Transparency,
     ) -> Result<(QueryResult, BundleSources), QueryError> {
         let extract = move || result.get_answer().extract_path(first, second);
-        let evidence = self.0.platform.run_blocking(WorkClass::Query, extract).await;
+        let evidence = self.0.cluster.platform.run_blocking(WorkClass::Query, extract).await;
         let evidence = &evidence.map_err(|error| QueryError::InvalidInput(error.to_string()))?;
         self.retry_export(log, |session, log| async move {
             let result = async {
@@ -113,7 +114,7 @@ impl ScopedEngine {
         let deadline = Instant::now() + WITNESS_TIMEOUT;
         loop {
             let start_attempt = |session: Session| {
-                let is_cut_off = !session.is_state_confirmed && self.0.control.get_status().leader.is_none();
+                let is_cut_off = !session.is_state_confirmed && self.0.cluster.control.get_status().leader.is_none();
                 let outage_deadline = is_cut_off.then(|| Instant::now() + OUTAGE_PROOF_TIMEOUT);
                 attempt(session, ProofSource { outage_deadline, ..log.clone() })
             };
@@ -127,7 +128,7 @@ impl ScopedEngine {
                 return Ok((result, evidence));
             }
             if retry_count > 0 {
-                log.min_roster_time = self.0.platform.clock.get_wall_time();
+                log.min_roster_time = self.0.cluster.platform.clock.get_wall_time();
                 if !transparency.wait_for_rosters(log.min_roster_time, WITNESS_TIMEOUT).await {
                     return Ok((result, evidence));
                 }
@@ -188,7 +189,7 @@ async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, 
     for robot in robots {
         let (id, header) = (session.find_robot(&robot.record.name)?.id, loader.header.clone());
         let decode = move || decode_robot(&header, robot, DecodeOptions::default());
-        loader.robots.insert(id, session.engine.platform.run_blocking(WorkClass::Query, decode).await?);
+        loader.robots.insert(id, session.platform.run_blocking(WorkClass::Query, decode).await?);
     }
     // The proof holds the headers of all these entries.
     if loader.robots.values().any(|robot| session.sites.excludes_any_entry(robot)) {
@@ -227,7 +228,7 @@ async fn finish_export(
     let (now, elapsed) = (session.get_time(), started_at.elapsed());
     let is_log_unavailable = sources.proofs.checkpoints.is_empty()
         || started_at.elapsed() >= timeout
-        || session.engine.control.get_status().leader.is_none();
+        || session.shards.cluster.control.get_status().leader.is_none();
     let is_cut_off = log.outage_deadline.is_some();
     let check = move || {
         let error = answer.check_log(&sources.proofs, &policy, now).err();
@@ -251,7 +252,7 @@ async fn finish_export(
             BundleSources { are_rosters_checked: true, warning, is_degraded, is_retryable, is_log_behind, ..sources },
         )
     };
-    let checked = session.engine.platform.run_blocking(WorkClass::Query, check).await;
+    let checked = session.platform.run_blocking(WorkClass::Query, check).await;
     session.timer.end_phase("check");
     Ok(checked)
 }

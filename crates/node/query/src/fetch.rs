@@ -1,22 +1,25 @@
 //! Reads a robot's records from one replica, and saves those that no quorum was seen to hold.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_evidence::{DefectRecord, EvidenceError, EvidenceSegment};
 use cbb_format::{CitationDigest, NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
+use cbb_platform::Platform;
+use cbb_replica::Replica;
 use cbb_spill::retain_bytes;
 
-use crate::QueryError;
 use crate::expiry::has_expiry;
+use crate::holders::HolderClient;
 use crate::messages::ReadRecords;
 use crate::plan::RobotPlan;
 use crate::reconcile::Portion;
 use crate::revocation::Revocations;
 use crate::service::process_page;
-use crate::session::Session;
+use crate::{QueryError, QueryStats};
 
 /// How long a quorum write of one page is awaited. Past it, the entries are reported as not saved.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
@@ -41,7 +44,17 @@ struct Page {
     remainder: SequenceSet,
 }
 
-impl Session {
+/// Reads the records of one attempt at a query.
+pub(crate) struct Fetcher {
+    pub(crate) platform: Platform,
+    pub(crate) holders: HolderClient,
+    pub(crate) replica: Replica,
+    pub(crate) stats: Arc<QueryStats>,
+    /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
+    pub(crate) is_last_attempt: bool,
+}
+
+impl Fetcher {
     /// Reads the records of `plan`.
     pub(crate) async fn fetch_segments(&self, plan: &RobotPlan) -> Result<Fetched, QueryError> {
         let mut is_available = plan.is_available;
@@ -128,8 +141,8 @@ impl Session {
         bytes: Bytes,
     ) -> Result<Page, String> {
         let next_sequence = next_sequence.unwrap_or(u64::MAX);
-        self.engine.stats.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        let parse = process_page(&self.engine.platform, bytes.len(), || StoredRecord::parse_all(&retain_bytes(bytes)));
+        self.stats.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let parse = process_page(&self.platform, bytes.len(), || StoredRecord::parse_all(&retain_bytes(bytes)));
         let records = parse.await.map_err(|error| error.to_string())?;
 
         // A replica that lost the range after the index lookup must not make it look absent.
@@ -146,10 +159,10 @@ impl Session {
     /// Writes `records` to a quorum, and returns whether that succeeded.
     async fn repair_records(&self, records: Vec<StoredRecord>) -> bool {
         let record_count = records.len() as u64;
-        let result = tokio::time::timeout(REPAIR_TIMEOUT, self.engine.replica.save_records(records)).await;
+        let result = tokio::time::timeout(REPAIR_TIMEOUT, self.replica.save_records(records)).await;
         let is_saved = matches!(result, Ok(Ok(_)));
         if is_saved {
-            self.engine.stats.repaired_record_count.fetch_add(record_count, Ordering::Relaxed);
+            self.stats.repaired_record_count.fetch_add(record_count, Ordering::Relaxed);
         }
         is_saved
     }

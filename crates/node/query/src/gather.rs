@@ -1,5 +1,6 @@
 //! Gathers the evidence of a selection.
 
+use cbb_format::TimeInterval;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -45,11 +46,6 @@ impl Session {
         Ok(site)
     }
 
-    pub(crate) fn find_robot(&self, name: &str) -> Result<&Arc<Robot>, QueryError> {
-        let robot = self.state.robots.get_by_name(name);
-        robot.ok_or_else(|| QueryError::NotFound(format!("unknown robot {name:?}; `cbb robot list` shows the robots")))
-    }
-
     /// Returns those of `names` for which a quorum of every shard confirms that no entry has them in `field`.
     pub(crate) async fn list_unknown_names(
         &self,
@@ -61,9 +57,9 @@ impl Session {
             return Ok(names);
         }
         let robots = self.state.robots.iter_site(site.id).map(|robot| (robot.clone(), ()));
-        let reads = self.group_by_shard(robots).into_iter().map(|(shard, robots)| {
+        let reads = self.shards.group_by_shard(robots).into_iter().map(|(shard, robots)| {
             let robots = robots.iter().map(|(robot, ())| robot.id).collect();
-            self.read_quorum(
+            self.shards.read_quorum(
                 shard,
                 FindNames { robots, field, names: names.iter().map(|it| NameHash::new(it)).collect() },
             )
@@ -111,17 +107,15 @@ impl Session {
         let entries_per_robot = MAX_ENTRIES_READ_ELSEWHERE / needs.len().max(1) as u64;
         let robot_count = needs.iter().filter(|(_, need)| matches!(need, Need::Window { .. })).count() as u64;
         let scope = Scope {
-            max_undated_entries: self.engine.options.count_memory_entries()
-                / 4
-                / robot_count.clamp(1, MAX_UNDATED_SHARES),
+            max_undated_entries: self.options.count_memory_entries() / 4 / robot_count.clamp(1, MAX_UNDATED_SHARES),
             min_attested_entries: loader.scope.min_attested_entries.min(entries_per_robot),
             ..loader.scope.clone()
         };
-        let mut plans = self.plan_reads(&scope, needs).await?;
+        let mut plans = self.planner.plan_reads(&scope, needs).await?;
         self.timer.end_phase("survey");
         let entry_count = plans.iter().map(RobotPlan::count_entries).sum();
         if entry_count > scope.max_entry_count {
-            return Err(self.engine.options.refuse_entry_count(entry_count));
+            return Err(QueryError::from_entry_count(entry_count));
         }
         // An unavailable shard can hide entries whose subjects name a selected robot.
         Arc::make_mut(&mut loader.header).is_fork_absence_confirmed = plans.iter().all(|plan| plan.is_available);
@@ -152,7 +146,7 @@ impl Session {
                 || (robot.is_incomplete() && spanning_robots.contains(id))
         });
         let widened = widened.filter_map(|(id, _)| Some((self.state.robots.get(*id)?.clone(), Need::ProvenWindow)));
-        let plans = self.plan_reads(&loader.scope, widened.collect()).await?;
+        let plans = self.planner.plan_reads(&loader.scope, widened.collect()).await?;
         loader.load_plans(plans).await?;
         self.timer.end_phase("decode");
 
@@ -192,7 +186,8 @@ impl Session {
         let robots: BTreeSet<_> =
             spans.filter_map(|span| Some(self.state.robots.get_by_name(&span.robot)?.id)).collect();
         if !robots.is_empty() {
-            self.engine.prioritize(robots.into_iter().collect(), answer.get_header().selection.window());
+            let window = TimeInterval { earliest: summary.from, latest: summary.to };
+            self.fetcher.replica.prioritize(&Vec::from_iter(robots), window);
         }
     }
 }

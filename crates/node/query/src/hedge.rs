@@ -1,5 +1,7 @@
 //! Requests to several replicas, of which only the fastest count.
 
+use futures::FutureExt;
+use futures::future::RemoteHandle;
 use std::time::Duration;
 
 use cbb_format::NodeId;
@@ -43,6 +45,13 @@ where
         }
     }
     replies
+}
+
+/// Runs `future` as a task of its own, until the result is dropped.
+pub(crate) fn spawn_task<F: Future<Output: Send> + Send + 'static>(future: F) -> RemoteHandle<F::Output> {
+    let (task, handle) = future.remote_handle();
+    tokio::spawn(task);
+    handle
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::engine::Engine;
+use crate::cluster::Cluster;
 use crate::hedge::collect_replies;
 
 /// How long a replica may be silent before another is asked too.
@@ -20,14 +20,14 @@ const HEDGE_DELAY: Duration = Duration::from_millis(200);
 
 /// Sends the large requests of one query.
 pub(crate) struct HolderClient {
-    pub(crate) engine: Arc<Engine>,
+    cluster: Arc<Cluster>,
     /// When each node last served one.
     reply_times: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl HolderClient {
-    pub(crate) fn new(engine: Arc<Engine>) -> Self {
-        Self { engine, reply_times: Mutex::default() }
+    pub(crate) fn new(cluster: Arc<Cluster>) -> Self {
+        Self { cluster, reply_times: Mutex::default() }
     }
 
     /// Returns the `holders` of `stream` in the order in which to ask them. Unless this node is one,
@@ -36,7 +36,7 @@ impl HolderClient {
         let mut nodes = holders.to_vec();
         nodes.sort_unstable();
         nodes.rotate_left(usize::from(stream.chain.0[0]) % holders.len().max(1));
-        self.engine.sort_by_preference(&mut nodes);
+        self.cluster.sort_by_preference(&mut nodes);
         nodes
     }
 
@@ -63,7 +63,7 @@ impl HolderClient {
                 }
             }
             let reply =
-                self.engine.mesh.call_with_attachment(node, request, Vec::new(), self.engine.get_call_timeout(node));
+                self.cluster.mesh.call_with_attachment(node, request, Vec::new(), self.cluster.get_call_timeout(node));
             let result = match reply.await {
                 Ok((Ok(response), attachment)) => parse(response, attachment).await,
                 Ok((Err(cause), _)) => Err(cause),

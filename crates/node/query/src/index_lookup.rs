@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::messages::{ChainNeed, IndexLookup, Need, RobotNeed, Scope, StreamLookup, StreamSearch};
 use crate::pose_search::PoseSearch;
-use crate::presence::{FetchedSeal, LookupInterrupt, PresenceProof};
+use crate::presence_proof::{FetchedSeal, LookupInterrupt, PresenceProof};
 use crate::service::{Service, ServiceError, concatenate_records};
 use crate::type_filter::TypeFilter;
 use crate::window_search::{Block, find_losses, find_proven_range, list_summaries, locate_window, narrow_to_records};

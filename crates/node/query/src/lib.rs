@@ -3,13 +3,21 @@
 //! The node that receives a query does an *index lookup* on a quorum of each shard's replicas,
 //! reads the data from one of them, saves what only one holds, and evaluates the result with
 //! `cbb-evidence`, as the offline verifier does.
+//!
+//! Modules point one way. From the bottom: `messages` has the calls between nodes, and `service` with the modules
+//! that extend it answers them from the store. `cluster`, `shard_client`, `fetch` and `planner` each add one step
+//! of reading from other nodes. A `session` holds one of each for an attempt, and a `loader` its evidence.
+//! `gather`, `explain` and `cluster_search` answer questions, and `engine` admits and retries them.
 
 mod alignment;
 mod ancestor_loader;
 mod ancestors;
 mod bundle_body;
 mod client_query;
+mod cluster;
+mod cluster_search;
 mod context;
+mod context_budget;
 mod count;
 mod count_service;
 mod early_proofs;
@@ -23,16 +31,21 @@ mod fetch;
 mod file_export;
 mod filter;
 mod gather;
+mod handlers;
 mod hedge;
 mod holders;
 mod index_lookup;
 mod loader;
 mod messages;
+mod options;
 mod parts;
 mod path_search;
 mod plan;
+mod planner;
 mod pose_search;
 mod presence;
+mod presence_proof;
+mod proof_source;
 mod reconcile;
 mod render;
 mod response;
@@ -40,10 +53,14 @@ mod revocation;
 mod scan;
 mod seal_proofs;
 mod search;
+mod section_service;
 mod service;
 mod session;
+mod shard_client;
 mod site_scan;
+mod stream_service;
 mod streaming;
+mod streams;
 mod targets;
 #[cfg(test)]
 mod testing;
@@ -55,13 +72,14 @@ mod window_search;
 
 pub use ancestors::{AncestorOptions, Horizon};
 pub use count::CountField;
-pub use engine::{QueryEngine, QueryOptions, QueryStats, ScopedEngine};
+pub use engine::{QueryEngine, ScopedEngine};
 pub use error::QueryError;
 pub use event_list::EventList;
 pub use explain::{EventReference, Question, Subject};
 pub use export::{BundleSources, Prefetch};
 pub use file_export::encode_file;
 pub use filter::EventFilter;
+pub use options::{QueryOptions, QueryStats};
 pub use parts::PartIssuer;
 pub use render::{JsonLayout, QueryResult, encode_event_list, encode_json};
 pub use response::Body;

@@ -14,13 +14,12 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::QueryError;
-use crate::context::HandledTokens;
-use crate::context::get_context_budget;
+use crate::context_budget::get_context_budget;
 use crate::expiry::list_expiry_defects;
 use crate::messages::{ChainNeed, Need, Scope};
 use crate::plan::{Omissions, RobotPlan};
 use crate::session::Session;
-use crate::streaming::Streams;
+use crate::streams::Streams;
 use crate::targets::TargetStatus;
 
 /// The most jobs of one query that read or decode at once.
@@ -84,16 +83,16 @@ impl<'a> Loader<'a> {
                 false => Vec::new(),
             },
             clock_error_bound_ns: site.clock_error_bound_ns,
-            max_entry_count: session.engine.options.get_max_entry_count(),
+            max_entry_count: session.options.get_max_entry_count(),
             min_attested_entries: MIN_ATTESTED_ENTRIES,
-            max_undated_entries: session.engine.options.count_memory_entries() / 128,
+            max_undated_entries: session.options.count_memory_entries() / 128,
         };
         let header = EvidenceHeader {
             is_registry_confirmed: session.is_state_confirmed,
             is_fork_absence_confirmed: true,
             ..EvidenceHeader::from_registry(&session.state, site, selection)
         };
-        let mut pending_findings = session.engine.control.list_pending_findings(None);
+        let mut pending_findings = session.shards.cluster.control.list_pending_findings(None);
         pending_findings.retain(|finding| !session.state.findings.contains(finding));
         Self {
             session,
@@ -112,18 +111,18 @@ impl<'a> Loader<'a> {
     pub(crate) async fn load_entries(&mut self, entries: EntrySet) -> Result<(), QueryError> {
         let mut needs: BTreeMap<RobotId, (Arc<Robot>, Vec<ChainNeed>)> = BTreeMap::new();
         for need in entries.0.into_values() {
-            if let Some(robot) = self.session.find_cited_robot(&need.chain) {
+            if let Some(robot) = self.session.shards.find_cited_robot(&need.chain) {
                 needs.entry(robot.id).or_insert_with(|| (robot.clone(), Vec::new())).1.push(need);
             }
         }
         let needs = needs.into_values().map(|(robot, chains)| (robot, Need::Entries(chains)));
-        let plans = self.session.plan_reads(&self.scope, needs.collect()).await?;
+        let plans = self.session.planner.plan_reads(&self.scope, needs.collect()).await?;
         self.load_plans(plans).await
     }
 
     /// Loads the registry's records of the robots that have `chains`, which name the citations of those.
     pub(crate) async fn load_records(&mut self, chains: BTreeSet<ChainId>) -> Result<(), QueryError> {
-        let robots = chains.iter().filter_map(|chain| self.session.find_cited_robot(chain));
+        let robots = chains.iter().filter_map(|chain| self.session.shards.find_cited_robot(chain));
         let new_robots = robots.filter(|robot| !self.robots.contains_key(&robot.id));
         let plans: BTreeMap<_, _> = new_robots.map(|robot| (robot.id, RobotPlan::new(robot.clone(), true))).collect();
         self.load_plans(plans.into_values().collect()).await
@@ -148,10 +147,10 @@ impl<'a> Loader<'a> {
         let entry_count = plans.iter().map(RobotPlan::count_entries).sum();
         // With a type filter, most citations in the records are not those of the result.
         let budget = match self.header.selection.types.is_empty() && self.streams.is_empty() {
-            true => get_context_budget(session, entry_count),
+            true => get_context_budget(&session.options, entry_count),
             false => u64::MAX,
         };
-        let check = async { session.check_indexed_targets(receiver.concat().await, &read_chains, budget).await };
+        let check = async { session.shards.check_indexed_targets(receiver.concat().await, &read_chains, budget).await };
         let ((), statuses) = futures::try_join!(self.run_plans(plans, sender), check)?;
         self.target_statuses.extend(statuses);
         self.target_statuses.sort();
@@ -187,7 +186,28 @@ impl<'a> Loader<'a> {
                 self.session.state.robots.get(id).map(|it| (it.clone(), Need::Window { accepts_seals: false })),
             );
         }
-        self.session.plan_reads(&self.scope, needs).await
+        self.session.planner.plan_reads(&self.scope, needs).await
+    }
+
+    /// Adds the pending entries to their loaded robots. Returns the plans of those that are no longer streamed.
+    pub(crate) async fn confirm_streams(&mut self) -> Result<Vec<RobotPlan>, QueryError> {
+        let pending = std::mem::take(&mut self.streams.pending).into_iter();
+        let robots = Vec::from_iter(pending.filter_map(|(id, entries)| Some((id, self.robots.remove(&id)?, entries))));
+        if !robots.is_empty() {
+            let header = self.header.clone();
+            let add = move |(id, mut robot, entries): (_, cbb_evidence::DecodedRobot, _)| {
+                robot.add_streamed(&header, entries).map(|()| (id, robot))
+            };
+            let job = move || robots.into_iter().map(add).collect::<Result<Vec<_>, _>>();
+            self.robots.extend(self.session.platform.run_blocking(WorkClass::Query, job).await?);
+        }
+        let mut plans = Vec::new();
+        for (id, robot) in &mut self.robots {
+            if robot.remove_invalid_streamed(&self.header)? {
+                plans.extend(self.streams.plans.remove(id));
+            }
+        }
+        Ok(plans)
     }
 
     fn add_robots(&mut self, robots: Vec<LoadedRobot>) {
@@ -237,7 +257,7 @@ impl<'a> Loader<'a> {
     ) -> Result<Vec<LoadedRobot>, QueryError> {
         let (mut inputs, mut fetched_segments) = (Vec::with_capacity(job.len()), Vec::new());
         for (plan, mut loaded) in job {
-            let fetched = self.session.fetch_segments(&plan).await?;
+            let fetched = self.session.fetcher.fetch_segments(&plan).await?;
             // A caller that needs no citations has closed the channel.
             let _ = citations.unbounded_send(fetched.citations);
             let mut evidence = self.create_evidence(&plan.robot);
@@ -280,7 +300,7 @@ impl<'a> Loader<'a> {
             Ok::<_, EvidenceError>((id, robot, is_available))
         };
         let link_all = move || inputs.into_iter().map(link).collect::<Result<_, _>>();
-        Ok(self.session.engine.platform.run_blocking(WorkClass::Query, link_all).await?)
+        Ok(self.session.platform.run_blocking(WorkClass::Query, link_all).await?)
     }
 
     /// Decodes in small jobs, so that a busy robot neither bounds the latency nor delays other queries.
@@ -295,7 +315,7 @@ impl<'a> Loader<'a> {
             let batch = segments[start..segments.len().min(start + batch_length)].to_vec();
             let (header, record) = (self.header.clone(), robot.record.clone());
             let job = move || SegmentBatch::decode(&header, &record, batch, DECODE_OPTIONS);
-            self.session.engine.platform.run_blocking(WorkClass::Query, job)
+            self.session.platform.run_blocking(WorkClass::Query, job)
         };
         let starts = (0..segments.len()).step_by(batch_length);
         futures::stream::iter(starts).map(decode).buffered(MAX_CONCURRENT_BATCHES).try_collect().await
@@ -334,7 +354,7 @@ impl<'a> Loader<'a> {
         let (ids, robots): (Vec<_>, Vec<_>) = std::mem::take(&mut self.robots).into_iter().unzip();
         let header = self.header.clone();
         let job = move || (inspect(&header, &robots), robots);
-        let (result, robots) = self.session.engine.platform.run_blocking(WorkClass::Query, job).await;
+        let (result, robots) = self.session.platform.run_blocking(WorkClass::Query, job).await;
         self.robots = ids.into_iter().zip(robots).collect();
         result
     }
@@ -352,8 +372,16 @@ impl<'a> Loader<'a> {
     pub(crate) async fn finish(self, assemble: Assembler) -> Result<Answer, QueryError> {
         let (header, robots, sites) = (Arc::unwrap_or_clone(self.header), self.robots, self.session.sites.clone());
         let job = move || sites.assemble(assemble, header, robots.into_values().collect());
-        let answer = self.session.engine.platform.run_blocking(WorkClass::Query, job).await?;
+        let answer = self.session.platform.run_blocking(WorkClass::Query, job).await?;
         self.session.timer.end_phase("order");
         Ok(answer)
     }
+}
+
+/// The tokens that earlier rounds have handled. Both lists are sorted.
+#[derive(Default)]
+pub(crate) struct HandledTokens {
+    pub(crate) looked_up: Vec<CitedEntry>,
+    /// A token that was only confirmed is still loaded if an unmerged citation has it.
+    pub(crate) loaded: Vec<CitedEntry>,
 }

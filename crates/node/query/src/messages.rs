@@ -10,7 +10,7 @@ use cbb_protocol::{Rpc, TrafficClass};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::presence::PresenceProof;
+use crate::presence_proof::PresenceProof;
 use crate::revocation::Revocations;
 
 /// A read whose answer says what is absent, so that it needs a quorum of each replica set.

@@ -8,16 +8,13 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use cbb_api::parts::{Frame, Part, PartList};
 use cbb_evidence::{Answer, PartSection, Redaction, StreamedEntries};
-use cbb_format::{Hash, NANOSECONDS_PER_SECOND, NodeId, PublicKey, SigningKey};
-use cbb_platform::WorkClass;
-use cbb_protocol::{Rpc, TrafficClass};
+use cbb_format::{NANOSECONDS_PER_SECOND, NodeId, SigningKey};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 
 use crate::engine::Engine;
 use crate::holders::HolderClient;
 use crate::response::start_body;
-use crate::service::{Service, ServiceError};
+use crate::section_service::EncodeSection;
 use crate::tickets::TicketKey;
 use crate::{Body, QueryError, ScopedEngine};
 
@@ -32,22 +29,6 @@ const MAX_CONCURRENT_SECTIONS: usize = 4;
 /// A ticket is valid for this long after a link of 2 Mbit/s would have reached its part.
 const TICKET_LIFETIME_NS: i64 = 900 * NANOSECONDS_PER_SECOND;
 const TICKET_LIFETIME_PER_BYTE_NS: i64 = 4000;
-
-/// Asks for one part section, which comes as the attachment.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct EncodeSection {
-    pub(crate) id: Hash,
-    section: PartSection,
-    /// The recorder key of the plan's manifest.
-    signer: PublicKey,
-    pub(crate) user: u64,
-}
-
-impl Rpc for EncodeSection {
-    const METHOD: &'static str = "query.encode_section";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::QueryData;
-    type Response = Result<(), String>;
-}
 
 /// Returns the request for each of the `sections` that `ticket` lists.
 fn list_requests(ticket: &[u8], sections: Vec<PartSection>, key: &SigningKey, user: u64) -> Vec<EncodeSection> {
@@ -73,7 +54,7 @@ pub(crate) struct PlannedParts {
 /// Issues the tickets of one request. Equal entries get equal tickets each time.
 #[derive(Clone)]
 pub struct PartIssuer {
-    engine: ScopedEngine,
+    pub(crate) engine: ScopedEngine,
     pub(crate) user: String,
     pub(crate) redaction: Redaction,
     /// Keeps the sections of one export out of any other.
@@ -91,7 +72,7 @@ impl PartIssuer {
     /// parts that do not depend on the others, and each group in the order of time.
     pub(crate) fn issue_parts<'a>(&self, robots: impl Iterator<Item = (&'a str, &'a StreamedEntries)>) -> PlannedParts {
         let (engine, mut groups) = (&self.engine.0, BTreeMap::<_, Vec<_>>::new());
-        let state = engine.control.get_state();
+        let state = engine.cluster.control.get_state();
         for (name, entries) in robots {
             let shard = state.robots.get(entries.get_stream().robot).map(|robot| robot.shard);
             let group = groups.entry((!entries.is_certainly_listed(), shard)).or_default();
@@ -120,12 +101,13 @@ impl PartIssuer {
         let key = state.transparency.settings.derive_recorder_key();
         let ticket_key = TicketKey::new(&key, &self.user, &self.engine.1);
         let get_url = |node: NodeId| Some(format!("https://{}", state.nodes.get(node)?.api_address));
-        let mut list = PartList { node_url: get_url(engine.mesh.get_node_id()).unwrap_or_default(), parts: Vec::new() };
+        let mut list =
+            PartList { node_url: get_url(engine.cluster.mesh.get_node_id()).unwrap_or_default(), parts: Vec::new() };
         let (mut requests, mut loads) = (Vec::new(), BTreeMap::new());
         let mut expires_at = self.issued_at + TICKET_LIFETIME_NS;
         for (_, byte_count, sections) in parts {
             let mut nodes = engine.list_replicas(&sections[0]);
-            nodes.sort_by_key(|&node| (!engine.control.is_node_live(node), loads.get(&node).copied()));
+            nodes.sort_by_key(|&node| (!engine.cluster.control.is_node_live(node), loads.get(&node).copied()));
             nodes.first().into_iter().for_each(|&node| *loads.entry(node).or_insert(0) += byte_count);
             expires_at += byte_count as i64 * TICKET_LIFETIME_PER_BYTE_NS;
             let (ticket, section_count) =
@@ -139,7 +121,7 @@ impl PartIssuer {
 
 impl Engine {
     fn list_replicas(&self, section: &PartSection) -> Vec<NodeId> {
-        let state = self.control.get_state();
+        let state = self.cluster.control.get_state();
         state.get_robot_shard(section.stream.robot).iter().flat_map(|shard| shard.list_nodes()).collect()
     }
 
@@ -149,12 +131,12 @@ impl Engine {
         requests: Vec<EncodeSection>,
         concurrency: usize,
     ) -> impl Stream<Item = io::Result<Bytes>> + use<> {
-        let holders = Arc::new(HolderClient::new(self.clone()));
+        let (engine, holders) = (self.clone(), Arc::new(HolderClient::new(self.cluster.clone())));
         let request_section = move |request: EncodeSection| {
-            let holders = holders.clone();
+            let (engine, holders) = (engine.clone(), holders.clone());
             async move {
                 let (stream, sequences) = (request.section.stream, request.section.get_sequences());
-                let mut nodes = holders.rank_holders(&stream, &holders.engine.list_replicas(&request.section));
+                let mut nodes = holders.rank_holders(&stream, &engine.list_replicas(&request.section));
                 let section = holders.call(&mut nodes, &request, |(), bytes| std::future::ready(Ok(bytes))).await;
                 let section: Bytes = section.ok_or_else(|| {
                     io::Error::other(format!(
@@ -162,7 +144,7 @@ impl Engine {
                         stream.robot
                     ))
                 })?;
-                holders.engine.stats.read_bytes.fetch_add(section.len() as u64, Ordering::Relaxed);
+                engine.stats.read_bytes.fetch_add(section.len() as u64, Ordering::Relaxed);
                 Ok(section)
             }
         };
@@ -178,14 +160,15 @@ pub(crate) fn encode_frames(frames: impl Stream<Item = io::Result<(Frame, Bytes)
 impl ScopedEngine {
     /// Starts a request of `user`, whose parts withhold what `redaction` names.
     pub fn create_part_issuer(&self, user: &str, redaction: Redaction) -> PartIssuer {
-        let (nonce, issued_at) = (self.0.platform.generate_random(), self.0.platform.clock.get_wall_time());
+        let (nonce, issued_at) =
+            (self.0.cluster.platform.generate_random(), self.0.cluster.platform.clock.get_wall_time());
         PartIssuer { engine: self.clone(), user: user.to_owned(), redaction, nonce, issued_at }
     }
 
     /// Streams the sections of the part that `ticket` permits `user` to fetch.
     pub async fn serve_part(&self, user: &str, ticket: &[u8]) -> Result<Body, QueryError> {
-        let (engine, now) = (&self.0, self.0.platform.clock.get_wall_time());
-        let key = engine.control.get_state().transparency.settings.derive_recorder_key();
+        let (engine, now) = (&self.0, self.0.cluster.platform.clock.get_wall_time());
+        let key = engine.cluster.control.get_state().transparency.settings.derive_recorder_key();
         let (_nonce, sections): (u128, Vec<PartSection>) =
             TicketKey::new(&key, user, &self.1).open_ticket(ticket, now)?;
         let slot = engine.part_slots.clone().try_acquire_owned();
@@ -193,20 +176,5 @@ impl ScopedEngine {
             slot.map_err(|_| QueryError::Overloaded("other readers leave this node no slot for a part; retry".into()))?;
         let sections = engine.stream_sections(list_requests(ticket, sections, &key, self.2), MAX_CONCURRENT_SECTIONS);
         Ok(start_body(encode_frames(sections.map_ok(|section| (Frame::Section, section))), slot))
-    }
-}
-
-impl Service {
-    pub(crate) async fn encode_section(&self, request: EncodeSection) -> Result<((), Bytes), ServiceError> {
-        let EncodeSection { id, section, signer, .. } = request;
-        let selection = [section.get_sequences()].into_iter().collect();
-        let records = self.store.read_selected_records(&section.stream, selection, usize::MAX).await?.records;
-        let state = self.control.get_state();
-        let encode = move || {
-            let key = state.transparency.settings.derive_recorder_key();
-            (key.get_public_key() == signer).then_some(()).ok_or(ServiceError::OtherRecorderKey)?;
-            Ok(((), section.encode(id, &records, &key)?))
-        };
-        self.platform.run_blocking(WorkClass::Query, encode).await
     }
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::QueryError;
 use crate::messages::QuorumRead;
 use crate::service::{Service, ServiceError};
-use crate::session::Session;
+use crate::shard_client::ShardClient;
 
 /// The entries of each chain that the first round searches. Each later round searches twice as many.
 const FIRST_ROUND_ENTRIES: u64 = 1024;
@@ -234,7 +234,7 @@ impl PathSearch {
         }
     }
 
-    pub(crate) async fn run(&self, session: &Session) -> Result<SearchOutcome, QueryError> {
+    pub(crate) async fn run(&self, shards: &ShardClient) -> Result<SearchOutcome, QueryError> {
         let mut frontier = Frontier::default();
         frontier.add_visit(Visit { chain: self.start.0, sequence: self.start.1, successor: None });
         let (mut round_entries, mut searched_count, mut is_exhaustive) = (FIRST_ROUND_ENTRIES, 0, true);
@@ -246,7 +246,7 @@ impl PathSearch {
             // What precedes the goal in its own chain cannot come after it.
             for (chain, progress) in frontier.chains.iter_mut().filter(|(chain, _)| **chain != self.goal.0) {
                 if let Some(&SequenceRange { first, last }) = progress.unsearched.get_ranges().last()
-                    && let Some(robot) = session.state.robots.get_by_chain(chain)
+                    && let Some(robot) = shards.state.robots.get_by_chain(chain)
                 {
                     let sequences = SequenceRange::new(first.max(last.saturating_sub(round_entries)), last);
                     progress.unsearched.remove(sequences);
@@ -260,7 +260,7 @@ impl PathSearch {
             if searched_count > MAX_SEARCHED_ENTRIES {
                 break;
             }
-            is_exhaustive &= self.expand(session, &mut frontier, reads).await?;
+            is_exhaustive &= self.expand(shards, &mut frontier, reads).await?;
             round_entries = (round_entries * 2).min(MAX_ROUND_ENTRIES);
         }
         Ok(SearchOutcome::NotFound { is_exhaustive: false })
@@ -269,14 +269,14 @@ impl PathSearch {
     /// Visits what `reads` cite, and returns whether a quorum answered for all of them.
     async fn expand(
         &self,
-        session: &Session,
+        shards: &ShardClient,
         frontier: &mut Frontier,
         reads: Vec<(std::sync::Arc<cbb_control_state::Robot>, (RobotId, ChainId, SequenceRange))>,
     ) -> Result<bool, QueryError> {
-        let calls = session.group_by_shard(reads).into_iter().map(|(shard, reads)| async move {
+        let calls = shards.group_by_shard(reads).into_iter().map(|(shard, reads)| async move {
             let chains: Vec<_> = reads.into_iter().map(|(_, read)| read).collect();
             let request = ReadEdges { floor: self.floor, chains: chains.clone(), excluded: self.excluded.clone() };
-            Ok::<_, QueryError>((chains, session.read_quorum(shard, request).await?))
+            Ok::<_, QueryError>((chains, shards.read_quorum(shard, request).await?))
         });
         let (mut visits, mut is_quorum) = (Vec::new(), true);
         for (chains, quorum) in try_join_all(calls).await? {
@@ -292,7 +292,7 @@ impl PathSearch {
                 {
                     let successor =
                         frontier.find_visit(chain, edge.source_sequence).map(|index| (index, edge.source_sequence));
-                    let target = session.state.robots.find_chain_by_prefix(edge.chain_prefix);
+                    let target = shards.state.robots.find_chain_by_prefix(edge.chain_prefix);
                     visits.extend(target.map(|(chain, _)| Visit { chain, sequence: edge.target_sequence, successor }));
                 }
             }

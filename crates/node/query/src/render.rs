@@ -11,9 +11,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::EventList;
-use crate::engine::Engine;
 use crate::response::{Body, start_body};
-use crate::session::Session;
 
 /// The most encoding jobs of one response that run or wait to be sent.
 const MAX_CONCURRENT_JOBS: usize = 16;
@@ -81,16 +79,16 @@ impl Drop for ChargedAnswer {
 
 /// An answer that has not been encoded yet. It counts against the node's limits until its body ends.
 pub struct QueryResult {
-    pub(crate) engine: Arc<Engine>,
+    pub(crate) platform: Platform,
     pub(crate) charged: Arc<ChargedAnswer>,
     pub(crate) slot: OwnedSemaphorePermit,
     server_timing: String,
 }
 
 impl QueryResult {
-    pub(crate) fn new(session: Session, answer: Answer, slot: OwnedSemaphorePermit) -> Self {
-        let charged = Arc::new(ChargedAnswer { platform: session.engine.platform.clone(), contents: Some(answer) });
-        Self { engine: session.engine, charged, slot, server_timing: session.timer.format_server_timing() }
+    pub(crate) fn new(platform: Platform, answer: Answer, slot: OwnedSemaphorePermit, server_timing: String) -> Self {
+        let charged = Arc::new(ChargedAnswer { platform: platform.clone(), contents: Some(answer) });
+        Self { platform, charged, slot, server_timing }
     }
 
     /// Returns how long each phase of the query took, as the value of a `Server-Timing` header.
@@ -105,13 +103,13 @@ impl QueryResult {
 
     /// Starts streaming what `encode` produces from the answer.
     pub fn into_body(self, encode: impl FnOnce(Platform, Arc<ChargedAnswer>) -> Body) -> Body {
-        let source = encode(self.engine.platform.clone(), self.charged);
+        let source = encode(self.platform, self.charged);
         start_body(source, self.slot)
     }
 
     /// Starts streaming the document of an explanation or a search.
     pub fn into_event_list(self, list: EventList) -> Body {
-        let source = encode_event_list(self.engine.platform.clone(), self.charged, list);
+        let source = encode_event_list(self.platform, self.charged, list);
         start_body(source, self.slot)
     }
 }

@@ -18,11 +18,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout_at;
 
 use crate::QueryError;
-use crate::alignment::{ProofSource, group_leaves};
-use crate::hedge::collect_replies;
+use crate::hedge::{collect_replies, spawn_task};
 use crate::loader::Loader;
 use crate::messages::Need;
 use crate::plan::RobotPlan;
+use crate::proof_source::{ProofSource, group_leaves};
 use crate::session::Session;
 
 /// How long seals are awaited from one replica before another is asked too.
@@ -73,7 +73,8 @@ impl SealProofs {
         let (mut request, log) = (log.create_request(loader, ranges.clone(), timeout), log.clone());
         request.site = None;
         let window_end = loader.header.selection.to;
-        loader.session.spawn(async move |session| {
+        let session = loader.session.clone();
+        spawn_task(async move {
             if ranges.is_empty() {
                 return Self::default();
             }
@@ -143,7 +144,7 @@ impl SealProofs {
                 (id, robot, is_aligned)
             };
             let job = move || Vec::from_iter(batch.into_iter().map(replace));
-            jobs.push(loader.session.engine.platform.run_blocking(WorkClass::Query, job));
+            jobs.push(loader.session.platform.run_blocking(WorkClass::Query, job));
         }
         let batches = join_all(jobs).await;
         let unaligned = batches.iter().flatten().filter(|(.., is_aligned)| !is_aligned).map(|(id, ..)| *id).collect();
@@ -164,7 +165,7 @@ impl SealProofs {
             needs.push((robot.clone(), Need::Window { accepts_seals: false }));
         }
         self.proofs.retain_leaves(|leaf| !chains.contains(&leaf.chain));
-        loader.load_plans(session.plan_reads(&loader.scope, needs).await?).await
+        loader.load_plans(session.planner.plan_reads(&loader.scope, needs).await?).await
     }
 }
 
@@ -185,7 +186,7 @@ async fn read_prompt_seals(
     let chains = BTreeSet::from_iter(late_leaves.map(|leaf| ChainId(leaf.chain)));
     let robots =
         chains.into_iter().filter_map(|chain| Some((session.state.robots.get_by_chain(&chain)?.clone(), chain)));
-    let searches = session.group_by_shard(robots).into_iter().map(|(shard, robots)| async move {
+    let searches = session.shards.group_by_shard(robots).into_iter().map(|(shard, robots)| async move {
         let heads = log.transparency.list_logged_heads(shard.id, window_end.saturating_add(LOGGING_DELAY_NS)).await;
         // The later seal is still a valid proof.
         let heads = heads.inspect_err(|error| tracing::warn!(%error, "cannot read a shard tree")).unwrap_or_default();
@@ -201,12 +202,19 @@ async fn read_seals(session: &Session, requests: Vec<(Arc<Robot>, u64)>) -> BTre
         let stream = StreamKey { robot: robot.id, chain: robot.chains.first()?.id, class: StreamClass::Sealed };
         Some((robot, (stream, sequence)))
     });
-    let reads = session.group_by_shard(requests).into_iter().map(|(shard, requests)| async move {
+    let reads = session.shards.group_by_shard(requests).into_iter().map(|(shard, requests)| async move {
         let request = &ReadSeals(requests.into_iter().map(|(_, request)| request).collect());
         let mut nodes = Vec::from_iter(shard.list_nodes());
-        session.engine.sort_by_preference(&mut nodes);
+        session.shards.cluster.sort_by_preference(&mut nodes);
         let call = |node| async move {
-            session.engine.mesh.call(node, request, session.engine.get_call_timeout(node)).await.ok()?.ok()
+            session
+                .shards
+                .cluster
+                .mesh
+                .call(node, request, session.shards.cluster.get_call_timeout(node))
+                .await
+                .ok()?
+                .ok()
         };
         let has_all =
             |replies: &[(_, Vec<Option<Seal>>)]| replies.iter().any(|(_, seals)| seals.iter().all(Option::is_some));

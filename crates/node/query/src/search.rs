@@ -1,23 +1,16 @@
 //! Finds or counts the events of a time range that match a filter, in one site or several.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_causality::{Area, Region, ZoneMap};
-use cbb_control_state::Site;
 use cbb_evidence::{Answer, Event, Reason, Selection};
-use cbb_format::SequenceRange;
 use serde::Serialize;
 use tokio::sync::watch;
-use tokio::time::Instant;
 
 use crate::count::{CountField, CountTable, Counter, Counts};
 use crate::filter::EventFilter;
-use crate::loader::{EntrySet, Loader};
-use crate::messages::NameField;
-use crate::session::Session;
-use crate::site_scan::ScanOutcome;
 use crate::{EventList, QueryError};
 
 /// The most events that one search returns.
@@ -55,30 +48,30 @@ pub struct Search {
 
 /// A robot whose matches may be missing.
 #[derive(Serialize)]
-struct UnsearchedRobot {
+pub(crate) struct UnsearchedRobot {
     robot: String,
     reason: Reason,
 }
 
 #[derive(Default, Serialize)]
-struct SearchFields {
-    time_zone: String,
-    sites: Vec<String>,
+pub(crate) struct SearchFields {
+    pub(crate) time_zone: String,
+    pub(crate) sites: Vec<String>,
     /// Whether there are more matches than the limit.
-    truncated: bool,
+    pub(crate) truncated: bool,
     /// Whether the search ended before it had read the whole range.
-    timed_out: bool,
+    pub(crate) timed_out: bool,
     /// Whether anything is known that could hide a match.
-    incomplete: bool,
-    unknown_types: Vec<String>,
-    possibly_incomplete: Vec<UnsearchedRobot>,
+    pub(crate) incomplete: bool,
+    pub(crate) unknown_types: Vec<String>,
+    pub(crate) possibly_incomplete: Vec<UnsearchedRobot>,
     #[serde(flatten)]
-    counts: Option<Counts>,
-    event_sites: Vec<String>,
+    pub(crate) counts: Option<Counts>,
+    pub(crate) event_sites: Vec<String>,
 }
 
 impl SearchFields {
-    fn new(time_zone: &str, reasons: BTreeMap<String, Reason>, timed_out: bool, answer: &Answer) -> Self {
+    pub(crate) fn new(time_zone: &str, reasons: BTreeMap<String, Reason>, timed_out: bool, answer: &Answer) -> Self {
         Self {
             time_zone: time_zone.into(),
             timed_out,
@@ -178,7 +171,7 @@ impl Search {
     }
 
     /// Returns those of `events` that match. `filters` has one element per selection.
-    fn filter_events<'a>(
+    pub(crate) fn filter_events<'a>(
         &'a self,
         answer: &'a Answer,
         filters: &[EventFilter],
@@ -203,7 +196,12 @@ impl Search {
     }
 
     /// `matches` are in causal order.
-    fn create_list(&self, mut fields: SearchFields, mut matches: Vec<SiteEvent<'_>>, counts: CountTable) -> EventList {
+    pub(crate) fn create_list(
+        &self,
+        mut fields: SearchFields,
+        mut matches: Vec<SiteEvent<'_>>,
+        counts: CountTable,
+    ) -> EventList {
         match &self.output {
             &SearchOutput::Events { limit, is_newest_first } => {
                 if is_newest_first {
@@ -220,112 +218,5 @@ impl Search {
         fields.sites = self.selections.iter().map(|selection| selection.site.clone()).collect();
         fields.event_sites = matches.iter().map(|(_, site)| (*site).to_owned()).collect();
         EventList::new(&fields, "events", matches.iter().map(|(event, _)| event.id()).collect())
-    }
-}
-
-impl Session {
-    pub(crate) async fn search(&self, search: &Search) -> Result<(Answer, EventList), QueryError> {
-        let sites = self.resolve_sites(&search.selections).await?;
-        let deadline = Instant::now() + search.timeout;
-        let mut candidate_count = match search.output {
-            // One match beyond the limit shows that there are more.
-            SearchOutput::Events { limit, .. } => limit + 1,
-            SearchOutput::Counts(_) => 0,
-        };
-        loop {
-            let outcome = self.scan_sites(search, candidate_count, deadline).await?;
-            if let Some(result) = self.load_matches(search, &sites, outcome).await? {
-                return Ok(result);
-            }
-            candidate_count *= 4;
-        }
-    }
-
-    /// Lists the matches among the candidates of `outcome`, which replicas chose by their estimates of times.
-    /// Returns `None` if there can be further candidates, and too many of these lie outside the window.
-    async fn load_matches(
-        &self,
-        search: &Search,
-        sites: &[&Site],
-        outcome: ScanOutcome,
-    ) -> Result<Option<(Answer, EventList)>, QueryError> {
-        let has_more_candidates = outcome.best.matches.len() == outcome.best.limit && !outcome.is_timed_out;
-        // No robot is in the site at this time, so the matches are loaded without any coverage.
-        let mut loader = Loader::new(self, sites[0], Selection::new(&sites[0].name, i64::MIN, i64::MIN));
-        let (mut entries, mut positions) = (EntrySet::default(), BTreeSet::new());
-        for found in &outcome.best.matches {
-            entries.insert(found.stream.chain, SequenceRange::new(found.sequence, found.sequence), u32::MAX);
-            positions.insert((found.stream.chain, found.sequence));
-        }
-        loader.load_entries(entries).await?;
-        loader.load_cited_records().await?;
-        let selection = search.selections[0].clone();
-        let absent_types = loader.inspect_robots(move |_, robots| selection.list_absent_types(robots)).await;
-        let unknown_types = self.list_names_unknown_everywhere(sites, NameField::Type, absent_types).await?;
-        Arc::make_mut(&mut loader.header).unknown_types.clone_from(&unknown_types);
-        let answer = loader.finish(cbb_evidence::assemble).await?;
-
-        let is_shared = sites.iter().all(|site| site.time_zone == sites[0].time_zone);
-        let time_zone = if is_shared { &sites[0].time_zone } else { "UTC" };
-        let fields = SearchFields::new(time_zone, outcome.reasons, outcome.is_timed_out, &answer);
-        let filters = Vec::from_iter(search.selections.iter().zip(sites).map(|(selection, site)| {
-            search.create_filter(selection, &site.list_zone_maps(selection.from, selection.to))
-        }));
-        let (search, counts) = (search.clone(), outcome.counts);
-        let list_matches = move || {
-            let events = answer.loaded_events().filter(|event| positions.contains(&(event.chain(), event.sequence())));
-            let matches = search.filter_events(&answer, &filters, events)?;
-            if has_more_candidates
-                && matches!(search.output, SearchOutput::Events { limit, .. } if matches.len() <= limit)
-            {
-                return Ok(None);
-            }
-            let list = search.create_list(SearchFields { unknown_types, ..fields }, matches, counts);
-            Ok(Some((answer, list)))
-        };
-        self.engine.platform.run_blocking(cbb_platform::WorkClass::Query, list_matches).await
-    }
-
-    pub(crate) fn find_permitted_site(&self, name: &str) -> Result<&Site, QueryError> {
-        if !self.sites.contains(name) {
-            return Err(QueryError::OutsideScope);
-        }
-        let site = self.state.sites.get_by_name(name).map(|site| &**site);
-        site.ok_or_else(|| QueryError::NotFound(format!("unknown site {name:?}")))
-    }
-
-    /// Returns the site of each selection. Each named robot and zone must be known in one of them.
-    async fn resolve_sites(&self, selections: &[Selection]) -> Result<Vec<&Site>, QueryError> {
-        if let [selection] = selections {
-            return Ok(vec![self.resolve_selection(selection).await?]);
-        }
-        let sites = selections.iter().map(|selection| self.find_permitted_site(&selection.site));
-        let (sites, Selection { robots, zones, .. }) = (sites.collect::<Result<Vec<_>, _>>()?, &selections[0]);
-        for name in robots {
-            let history = &self.find_robot(name)?.site_history;
-            if !sites.iter().any(|site| history.iter().any(|it| it.site == site.id)) {
-                return Err(QueryError::NotFound(format!("robot {name:?} has never been in a searched site")));
-            }
-        }
-        let unmapped = zones.iter().filter(|zone| !sites.iter().any(|site| site.zones.contains(*zone)));
-        let unmapped = unmapped.cloned().collect();
-        match self.list_names_unknown_everywhere(&sites, NameField::Zone, unmapped).await?.first() {
-            Some(zone) => Err(QueryError::NotFound(format!(
-                "unknown zone {zone:?}: neither a map nor a saved event of a searched site names it"
-            ))),
-            None => Ok(sites),
-        }
-    }
-
-    async fn list_names_unknown_everywhere(
-        &self,
-        sites: &[&Site],
-        field: NameField,
-        mut names: Vec<String>,
-    ) -> Result<Vec<String>, QueryError> {
-        for site in sites {
-            names = self.list_unknown_names(site, field, names).await?;
-        }
-        Ok(names)
     }
 }

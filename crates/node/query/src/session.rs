@@ -1,159 +1,49 @@
-//! One attempt at a query, and its calls to the replicas of each shard.
+//! One attempt at a query.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use cbb_control_state::{ControlState, QUORUM_SIZE, ReplicaSet, Robot, Shard};
+use cbb_control_state::{ControlState, Robot, Site};
 use cbb_evidence::SiteScope;
-use cbb_format::{ChainId, NodeId};
-use cbb_protocol::Rpc;
-use futures::FutureExt;
-use futures::future::RemoteHandle;
+use cbb_platform::Platform;
 
-use crate::QueryError;
-use crate::engine::Engine;
-use crate::hedge::collect_replies;
-use crate::holders::HolderClient;
-use crate::messages::{QuorumRead, ShardRequest, ShardResponse};
-use crate::reconcile::has_quorum;
+use crate::fetch::Fetcher;
+use crate::planner::Planner;
+use crate::shard_client::ShardClient;
 use crate::timing::PhaseTimer;
-
-/// How long metadata from two replicas is awaited before the third is asked too.
-const METADATA_HEDGE_DELAY: Duration = Duration::from_millis(100);
-/// How long a query waits for a shard map that a replica has reported.
-const NEWER_VERSION_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::{QueryError, QueryOptions};
 
 /// One attempt at a query, on one version of the control state. Clones share its timer.
 #[derive(Clone)]
 pub(crate) struct Session {
-    pub(crate) engine: Arc<Engine>,
+    pub(crate) platform: Platform,
+    pub(crate) options: Arc<QueryOptions>,
     pub(crate) state: Arc<ControlState>,
     /// The sites that the caller may read.
     pub(crate) sites: Arc<SiteScope>,
-    /// The caller's flow in the scheduler.
-    pub(crate) user: u64,
     pub(crate) is_state_confirmed: bool,
-    /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
-    pub(crate) is_last_attempt: bool,
     /// Whether the caller needs only the listed events and the summary, so that a type filter can skip records.
     pub(crate) is_listing: bool,
     pub(crate) timer: Arc<PhaseTimer>,
-    pub(crate) holders: Arc<HolderClient>,
-}
-
-/// A shard, and an item for each of some of its robots.
-type ShardGroup<'a, T> = (&'a Shard, Vec<(Arc<Robot>, T)>);
-
-/// The replies of a shard's replicas.
-pub(crate) struct QuorumReplies<T> {
-    pub(crate) replies: Vec<(NodeId, T)>,
-    /// Whether an up-to-date quorum of every replica set replied.
-    pub(crate) is_quorum: bool,
-}
-
-pub(crate) fn list_replica_sets(shard: &Shard) -> Vec<ReplicaSet> {
-    shard.previous.iter().copied().chain([shard.replicas]).collect()
+    pub(crate) shards: ShardClient,
+    pub(crate) planner: Planner,
+    pub(crate) fetcher: Arc<Fetcher>,
 }
 
 impl Session {
-    /// Runs a part of the query as a task of its own, until the result is dropped.
-    pub(crate) fn spawn<F>(&self, start: impl FnOnce(Self) -> F) -> RemoteHandle<F::Output>
-    where
-        F: Future<Output: Send> + Send + 'static,
-    {
-        let (task, handle) = start(self.clone()).remote_handle();
-        tokio::spawn(task);
-        handle
-    }
-
-    /// Groups `items` by the shard of their robot.
-    pub(crate) fn group_by_shard<T>(&self, items: impl IntoIterator<Item = (Arc<Robot>, T)>) -> Vec<ShardGroup<'_, T>> {
-        let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for item in items {
-            groups.entry(item.0.shard).or_default().push(item);
+    pub(crate) fn find_permitted_site(&self, name: &str) -> Result<&Site, QueryError> {
+        if !self.sites.contains(name) {
+            return Err(QueryError::OutsideScope);
         }
-        let get_shard = |id| &**self.state.shards.get(id).expect("every robot's shard is registered");
-        groups.into_iter().map(|(id, group)| (get_shard(id), group)).collect()
+        let site = self.state.sites.get_by_name(name).map(|site| &**site);
+        site.ok_or_else(|| QueryError::NotFound(format!("unknown site {name:?}")))
     }
 
-    /// Returns the first successful reply to `request` from `nodes`, which are tried in their order.
-    pub(crate) async fn call_any_node<R, T>(&self, nodes: &[NodeId], request: &R) -> Option<T>
-    where
-        R: Rpc<Response = Result<T, String>> + Sync,
-    {
-        let call = |node| async move {
-            self.engine.mesh.call(node, request, self.engine.get_call_timeout(node)).await.ok()?.ok()
-        };
-        Some(collect_replies(nodes, 1, METADATA_HEDGE_DELAY, call, |_| true).await.pop()?.1)
+    pub(crate) fn find_robot(&self, name: &str) -> Result<&Arc<Robot>, QueryError> {
+        let robot = self.state.robots.get_by_name(name);
+        robot.ok_or_else(|| QueryError::NotFound(format!("unknown robot {name:?}; `cbb robot list` shows the robots")))
     }
 
-    /// Returns the robot that a citation of `chain` refers to.
-    pub(crate) fn find_cited_robot(&self, chain: &ChainId) -> Option<&Arc<Robot>> {
-        self.state.robots.get_by_chain(chain).filter(|robot| !robot.is_recorder)
-    }
-
-    pub(crate) fn address_shard<R>(&self, shard: &Shard, read: R) -> ShardRequest<R> {
-        ShardRequest { shard: shard.id, epoch: shard.epoch, state_version: self.state.version, user: self.user, read }
-    }
-
-    /// Sends `read` to a quorum of the current and of every previous replica set of `shard`.
-    pub(crate) async fn read_quorum<R: QuorumRead>(
-        &self,
-        shard: &Shard,
-        read: R,
-    ) -> Result<QuorumReplies<R::Reply>, QueryError> {
-        let request = &self.address_shard(shard, read);
-        let mut nodes: Vec<NodeId> = shard.replicas.into_iter().collect();
-        nodes.extend(shard.list_nodes().into_iter().filter(|node| !shard.replicas.contains(node)));
-        self.engine.sort_by_preference(&mut nodes);
-        let call = |node: NodeId| async move {
-            let cause = match self.engine.mesh.call(node, request, self.engine.get_call_timeout(node)).await {
-                Ok(ShardResponse::Failed(cause)) => cause,
-                Ok(response) => return Some(response),
-                Err(error) => error.to_string(),
-            };
-            tracing::debug!(%node, shard = %shard.id, method = R::METHOD, cause, "replica did not answer");
-            None
-        };
-        let replica_sets = list_replica_sets(shard);
-        let is_quorum = |responses: &[(NodeId, ShardResponse<R::Reply>)]| {
-            let is_up_to_date = |node: NodeId| {
-                responses.iter().any(|(sender, response)| {
-                    *sender == node && matches!(response, ShardResponse::Answered { is_up_to_date: true, .. })
-                })
-            };
-            replica_sets.iter().all(|set| has_quorum(set, is_up_to_date))
-        };
-        let find_newer_version = |responses: &[(NodeId, ShardResponse<R::Reply>)]| {
-            responses.iter().find_map(|(_, response)| match response {
-                ShardResponse::NewerEpoch { state_version } => Some(*state_version),
-                _ => None,
-            })
-        };
-        let initial_count = if shard.previous.is_empty() { QUORUM_SIZE } else { nodes.len() };
-        let is_sufficient = |responses: &[_]| is_quorum(responses) || find_newer_version(responses).is_some();
-        let responses = collect_replies(&nodes, initial_count, METADATA_HEDGE_DELAY, call, is_sufficient).await;
-
-        for (_, response) in &responses {
-            if let ShardResponse::TooLarge { entry_count } = response {
-                return Err(self.engine.options.refuse_entry_count(*entry_count));
-            }
-        }
-        if let Some(version) = find_newer_version(&responses).filter(|_| !self.is_last_attempt) {
-            // If the state does not arrive, the last attempt names the shard's robots as unavailable.
-            let _ = tokio::time::timeout(NEWER_VERSION_TIMEOUT, self.engine.control.wait_for_version(version)).await;
-            return Err(QueryError::Interrupted(format!("shard {} has a newer epoch", shard.id)));
-        }
-        let is_quorum = is_quorum(&responses);
-        if let Some((node, _)) = responses.iter().find(|(_, it)| !is_quorum && matches!(it, ShardResponse::Overloaded))
-        {
-            return Err(QueryError::Overloaded(format!("other queries take all reads of node {node}; retry")));
-        }
-        let replies = responses.into_iter().filter_map(|(node, response)| match response {
-            ShardResponse::Answered { reply, .. } => Some((node, reply)),
-            _ => None,
-        });
-        Ok(QuorumReplies { replies: replies.collect(), is_quorum })
+    pub(crate) fn get_time(&self) -> i64 {
+        self.platform.clock.get_wall_time()
     }
 }

@@ -18,6 +18,7 @@ use crate::revocation::Revocations;
 use crate::scan::{BestMatches, Scan, ScannedRobot, StreamScan};
 use crate::search::{Search, SearchOutput};
 use crate::session::Session;
+use crate::shard_client::ShardClient;
 
 /// The groups that one search scans at once, for each node that holds some of them.
 const CONCURRENT_GROUPS_PER_NODE: usize = 4;
@@ -45,7 +46,7 @@ struct Group<'a> {
 
 /// What the groups of one search share.
 struct SiteScan<'a> {
-    session: &'a Session,
+    shards: &'a ShardClient,
     search: &'a Search,
     deadline: Instant,
     outcome: Mutex<ScanOutcome>,
@@ -72,7 +73,7 @@ impl Session {
             is_timed_out: false,
             fractions: vec![0.0; groups.len()],
         };
-        let scan = SiteScan { session: self, search, deadline, outcome: outcome.into() };
+        let scan = SiteScan { shards: &self.shards, search, deadline, outcome: outcome.into() };
         search.progress.send_modify(|_| ());
         let node_count = BTreeSet::from_iter(groups.iter().flat_map(|group| group.shard.list_nodes())).len();
         let scans = Vec::from_iter(groups.iter().map(|group| scan.run_group(group)));
@@ -101,7 +102,7 @@ impl Session {
             }
         }
         for ((from, to), robots) in robots_by_window {
-            for (shard, robots) in self.group_by_shard(robots) {
+            for (shard, robots) in self.shards.group_by_shard(robots) {
                 let robots = robots.into_iter().map(|(robot, ())| (robot.id, robot)).collect();
                 let (index, window, filter) = (groups.len(), Window { from, to }, filter.clone());
                 groups.push(Group { index, site, shard, window, filter, robots });
@@ -172,7 +173,7 @@ impl SiteScan<'_> {
             best: self.outcome.lock().best.clone(),
             robots: robots.to_vec(),
         };
-        let (quorum, mut replies) = (self.session.read_quorum(group.shard, request).await?, Vec::new());
+        let (quorum, mut replies) = (self.shards.read_quorum(group.shard, request).await?, Vec::new());
         for (node, (matches, streams)) in quorum.replies {
             self.outcome.lock().best.add(matches);
             replies.push((node, streams));
@@ -203,7 +204,7 @@ impl SiteScan<'_> {
             view.held.get_ranges().iter().for_each(|range| sequences.insert(*range));
         }
         let count_entries = |sets: &BTreeMap<_, SequenceSet>| sets.values().map(SequenceSet::get_count).sum::<u64>();
-        let (entry_count, engine) = (count_entries(&uncounted), &self.session.engine);
+        let (entry_count, cluster) = (count_entries(&uncounted), &self.shards.cluster);
         let classes = [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed];
         for (class, reply_index) in
             classes.into_iter().flat_map(|it| std::iter::repeat(it).zip(0..replies.len())).collect::<Vec<_>>()
@@ -229,7 +230,7 @@ impl SiteScan<'_> {
                 if self.check_timeout() {
                     return Ok(());
                 }
-                let Ok(Ok(counts)) = engine.mesh.call(*node, &request, engine.get_call_timeout(*node)).await else {
+                let Ok(Ok(counts)) = cluster.mesh.call(*node, &request, cluster.get_call_timeout(*node)).await else {
                     break;
                 };
                 for (CountedStream { stream, sequences, .. }, (tally, remainder)) in request.streams.iter().zip(counts)

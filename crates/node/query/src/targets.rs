@@ -17,10 +17,10 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::QueryError;
-use crate::context::estimate_read_entries;
+use crate::context_budget::estimate_read_entries;
 use crate::messages::QuorumRead;
 use crate::service::{Service, ServiceError};
-use crate::session::Session;
+use crate::shard_client::ShardClient;
 
 /// Entries in one aligned run of this many are hashed from one read.
 const REHASHED_RUN_ENTRIES: u64 = 2048;
@@ -69,7 +69,7 @@ impl QuorumRead for CheckTargets {
     }
 }
 
-impl Session {
+impl ShardClient {
     /// Checks those of `citations` that are not of `read_chains`, unless their targets can be loaded
     /// within `budget` entries.
     pub(crate) async fn check_indexed_targets(
@@ -87,7 +87,7 @@ impl Session {
             entries
         };
         // On the query pool it would wait for the decoding that it is meant to overlap.
-        let entries = self.engine.platform.run_blocking(WorkClass::Read, sort).await;
+        let entries = self.cluster.platform.run_blocking(WorkClass::Read, sort).await;
         if estimate_read_entries(entries.iter().map(|entry| (entry.chain_prefix, entry.sequence))) <= budget {
             return Ok(Vec::new());
         }
@@ -126,8 +126,8 @@ impl Session {
         let mut checks = Vec::new();
         for (shard, chains) in self.group_by_shard(chains) {
             let mut nodes = Vec::from_iter(shard.list_nodes());
-            self.engine.sort_by_preference(&mut nodes);
-            let live_count = nodes.partition_point(|&node| self.engine.control.is_node_live(node));
+            self.cluster.sort_by_preference(&mut nodes);
+            let live_count = nodes.partition_point(|&node| self.cluster.control.is_node_live(node));
             let share_count = live_count.min(chains.len() / MIN_CHAINS_PER_REPLICA).max(1);
             let mut chains = chains.into_iter().map(|(_, chain)| chain);
             for share_index in 0..share_count {

@@ -4,13 +4,10 @@
 //! citation. So it cannot change the coverage, and `hlc` orders the entries on its two sides.
 
 use cbb_causality::{ClockPolicy, Narrowed, TimeBasis, Window, estimate_end_times};
-use cbb_control_state::ControlState;
 use cbb_evidence::SkippedEntries;
-use cbb_format::{FindingKind, NameHash, Summary, SummaryFlags};
+use cbb_format::{NameHash, Summary, SummaryFlags};
 use cbb_storage::StreamIndex;
 
-use crate::context::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
-use crate::plan::RobotPlan;
 use crate::window_search::{Block, list_summaries};
 
 /// A replica's side of the filter.
@@ -78,32 +75,6 @@ impl TypeFilter<'_> {
             skipped.add_summary(run[index], times[index][1].interval.latest);
         }
         skipped
-    }
-}
-
-/// Removes the skippable entries from `plans`, and leaves in [`RobotPlan::skipped`] only what was removed.
-/// An answer that is small, or needs most of its records, is read in full and so has its bundle's order.
-pub(crate) fn skip_records(state: &ControlState, plans: &mut [RobotPlan]) {
-    let total_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
-    let skippable_count: u64 = plans.iter().flat_map(|plan| &plan.skipped).map(|it| it.1.sequences.get_count()).sum();
-    let is_read_in_full = total_count <= MAX_ENTRIES_FOR_DEEPER_CONTEXT || skippable_count < total_count / 2;
-    for plan in plans.iter_mut().filter(|plan| !plan.skipped.is_empty()) {
-        // Only a record's seal shows whether a revoked key made it.
-        let has_revoked_key = plan.robot.keys.iter().any(|key| key.revocation.is_some());
-        let is_forked = state.findings.iter_robot(plan.robot.id).any(|it| it.finding.kind == FindingKind::Fork);
-        if is_read_in_full || has_revoked_key || is_forked || !plan.is_available {
-            plan.skipped.clear();
-            continue;
-        }
-        let entry_count = plan.count_entries();
-        for (chain, SkippedEntries { sequences: skipped, .. }) in &mut plan.skipped {
-            let portions = plan.portions.iter_mut().filter(|(stream, _)| stream.chain == *chain);
-            let (saved, unsaved): (Vec<_>, Vec<_>) = portions.map(|(_, it)| it).partition(|it| it.is_saved);
-            unsaved.iter().for_each(|portion| *skipped = skipped.subtract(&portion.sequences));
-            saved.into_iter().for_each(|portion| portion.sequences = portion.sequences.subtract(skipped));
-        }
-        plan.portions.retain(|(_, portion)| !portion.sequences.is_empty());
-        plan.payload_bytes = plan.payload_bytes / entry_count.max(1) * plan.count_entries();
     }
 }
 

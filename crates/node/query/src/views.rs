@@ -7,7 +7,7 @@ use cbb_evidence::SkippedEntries;
 use cbb_format::{NANOSECONDS_PER_SECOND, NodeId, SequenceRange, SequenceSet, StreamKey};
 
 use crate::messages::{StreamLookup, StreamSearch};
-use crate::presence::PresenceProof;
+use crate::presence_proof::PresenceProof;
 use crate::reconcile::{BranchCheck, Holding, Portion, list_branch_checks, split_by_holders};
 
 /// An entry that only one replica holds this long after its receipt is no longer being replicated.

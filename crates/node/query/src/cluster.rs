@@ -1,0 +1,72 @@
+//! The other nodes and the control plane, as one node reaches them.
+
+use std::time::Duration;
+
+use cbb_consensus::Control;
+use cbb_format::NodeId;
+use cbb_platform::Platform;
+use cbb_protocol::Mesh;
+
+/// How long a query waits for the Raft leader before it uses the cached state and says so, if no
+/// majority of the voters is live.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The timeout of a call to a live node. It allows for reads from the archive.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout of a call to a node that the failure detector reports as down.
+const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What a node needs to call the others.
+pub(crate) struct Cluster {
+    pub(crate) platform: Platform,
+    pub(crate) mesh: Mesh,
+    pub(crate) control: Control,
+}
+
+impl Cluster {
+    /// Returns whether the leader or a majority of the voters confirms that this node's state is the latest.
+    pub(crate) async fn confirm_state(&self) -> bool {
+        if self.control.get_state().state_archive.is_rolled_back {
+            return false;
+        }
+        let ask_voters = async {
+            loop {
+                tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
+                let confirmation = self.control.confirm_version_without_leader();
+                if tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await == Ok(true) {
+                    return true;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            is_confirmed = self.confirm_state_with_leader() => is_confirmed,
+            is_confirmed = ask_voters => is_confirmed,
+        }
+    }
+
+    async fn confirm_state_with_leader(&self) -> bool {
+        let start = tokio::time::Instant::now();
+        loop {
+            let timeout = CONFIRMATION_TIMEOUT + start.elapsed() / 2;
+            if matches!(tokio::time::timeout(timeout, self.control.confirm_version()).await, Ok(Ok(_))) {
+                return true;
+            }
+            if !self.control.can_expect_leader(start) {
+                return false;
+            }
+            tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
+        }
+    }
+
+    /// Sorts `nodes` so that this node comes first, and nodes that are down come last.
+    pub(crate) fn sort_by_preference(&self, nodes: &mut [NodeId]) {
+        let (local_node, control) = (self.mesh.get_node_id(), &self.control);
+        nodes.sort_by_cached_key(|&node| (node != local_node, !control.is_node_live(node)));
+    }
+
+    pub(crate) fn get_call_timeout(&self, node: NodeId) -> Duration {
+        let is_live = node == self.mesh.get_node_id() || self.control.is_node_live(node);
+        if is_live { CALL_TIMEOUT } else { SUSPECT_CALL_TIMEOUT }
+    }
+}

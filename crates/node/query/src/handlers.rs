@@ -1,0 +1,160 @@
+//! Admits the reads of other nodes, checks their shard maps, and passes them to the replica's side of queries.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_consensus::Control;
+use cbb_format::{RobotId, ShardId};
+use cbb_platform::Platform;
+use cbb_protocol::{Mesh, Rpc};
+use cbb_replica::Replica;
+use cbb_stitch::Verdicts;
+use cbb_storage::Store;
+
+use crate::count_service::CountMatches;
+use crate::messages::{ContainsEntries, FindNames, IndexLookup, QuorumRead, ReadRecords, ShardRequest, ShardResponse};
+use crate::path_search::ReadEdges;
+use crate::scan::Scan;
+use crate::seal_proofs::ReadSeals;
+use crate::section_service::EncodeSection;
+use crate::service::{Service, ServiceError};
+use crate::stream_service::PlanStream;
+use crate::targets::CheckTargets;
+
+/// How long a read waits for its turn if it can be refused, or for the control state that its sender has.
+pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The flow of the reads that only running queries make. Those have had their user's turn at their coordinator.
+const UNKNOWN_USER: u64 = 0;
+
+/// Registers the handlers with `mesh`.
+pub(crate) fn register_handlers(
+    platform: Platform,
+    mesh: &Mesh,
+    control: Control,
+    store: Store,
+    replica: Replica,
+    verdicts: Verdicts,
+) {
+    let service = Arc::new(Service { platform, store, node: mesh.get_node_id(), control, verdicts });
+    let handlers = Arc::new(Handlers { service, replica });
+    handlers.register_quorum_read(mesh, |service, read: IndexLookup| async move { service.look_up_index(read).await });
+    handlers.register_quorum_read(mesh, |service, read: FindNames| async move { service.find_names(read).await });
+    handlers.register_quorum_read(mesh, |service, read: ReadEdges| async move { service.read_edges(read).await });
+    handlers.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });
+    handlers.register_quorum_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
+    handlers.register_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
+    handlers.register_read(mesh, |service, read: CountMatches| async move { service.count_matches(read).await });
+    handlers.register_read(mesh, |service, read: ContainsEntries| async move { service.check_entries(read).await });
+    handlers.register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });
+    handlers.register_read(mesh, |service, read: PlanStream| async move { service.plan_stream(read).await });
+    handlers.register_transfer(
+        mesh,
+        |_| UNKNOWN_USER,
+        |service, read: ReadRecords| async move { service.read_page(read).await },
+    );
+    handlers.register_transfer(
+        mesh,
+        |read: &EncodeSection| read.user,
+        |service, read| async move { service.encode_section(read).await },
+    );
+}
+
+struct Handlers {
+    service: Arc<Service>,
+    replica: Replica,
+}
+
+impl Handlers {
+    /// Like [`Self::register_read`], for a reply with an attachment.
+    fn register_transfer<R, T: Send, F>(
+        self: &Arc<Self>,
+        mesh: &Mesh,
+        get_user: fn(&R) -> u64,
+        serve: fn(Arc<Service>, R) -> F,
+    ) where
+        R: Rpc<Response = Result<T, String>>,
+        F: Future<Output = Result<(T, Bytes), ServiceError>> + Send + 'static,
+    {
+        let handlers = self.clone();
+        mesh.register_with_attachment(move |_, read: R, _| {
+            let handlers = handlers.clone();
+            async move {
+                match handlers.admit(get_user(&read), serve(handlers.service.clone(), read)).await {
+                    Ok((response, attachment)) => (Ok(response), vec![attachment]),
+                    Err(error) => (Err(error.to_string()), Vec::new()),
+                }
+            }
+        });
+    }
+
+    /// Registers a read that any one replica can answer.
+    fn register_read<R, T: Send, F>(self: &Arc<Self>, mesh: &Mesh, serve: fn(Arc<Service>, R) -> F)
+    where
+        R: Rpc<Response = Result<T, String>>,
+        F: Future<Output = Result<T, ServiceError>> + Send + 'static,
+    {
+        let handlers = self.clone();
+        mesh.register(move |_, read: R| {
+            let handlers = handlers.clone();
+            async move {
+                handlers
+                    .admit(UNKNOWN_USER, serve(handlers.service.clone(), read))
+                    .await
+                    .map_err(|error| error.to_string())
+            }
+        });
+    }
+
+    fn register_quorum_read<R: QuorumRead, F>(self: &Arc<Self>, mesh: &Mesh, serve: fn(Arc<Service>, R) -> F)
+    where
+        F: Future<Output = Result<R::Reply, ServiceError>> + Send + 'static,
+    {
+        let handlers = self.clone();
+        mesh.register(move |_, request: ShardRequest<R>| {
+            let handlers = handlers.clone();
+            async move {
+                let ShardRequest { shard, epoch, state_version, user, read } = request;
+                let catch_up = handlers.service.control.wait_for_version(epoch);
+                if tokio::time::timeout(QUEUE_TIMEOUT, catch_up).await.is_err() {
+                    return ShardResponse::Failed(format!("it has not seen epoch {epoch} of shard {shard}"));
+                }
+                // Catching up must precede the read, and the check of the epoch must follow it:
+                // a replica drops a shard's data only after it has seen the next epoch.
+                let was_up_to_date = handlers.replica.is_up_to_date(shard);
+                let robots = read.list_robots();
+                let admission = handlers.service.platform.scheduler.admit_read(user, Some(QUEUE_TIMEOUT));
+                let Some(_permit) = admission.await else { return ShardResponse::Overloaded };
+                let result = serve(handlers.service.clone(), read).await;
+                if let Some(state_version) = handlers.find_newer_version(shard, epoch, state_version, &robots) {
+                    return ShardResponse::NewerEpoch { state_version };
+                }
+                let is_up_to_date = was_up_to_date && handlers.replica.is_up_to_date(shard);
+                match result {
+                    Ok(reply) => ShardResponse::Answered { is_up_to_date, reply },
+                    Err(ServiceError::TooLarge { entry_count }) => ShardResponse::TooLarge { entry_count },
+                    Err(error) => ShardResponse::Failed(error.to_string()),
+                }
+            }
+        });
+    }
+
+    /// Returns the local state's version if it contradicts the coordinator's older shard map.
+    fn find_newer_version(&self, shard: ShardId, epoch: u64, state_version: u64, robots: &[RobotId]) -> Option<u64> {
+        let state = self.service.control.get_state();
+        if state.version <= state_version {
+            return None;
+        }
+        let is_member = (state.shards.get(shard))
+            .is_some_and(|shard| shard.epoch == epoch && shard.list_nodes().contains(&self.service.node));
+        let is_in_shard = |robot: &RobotId| state.robots.get(*robot).is_some_and(|robot| robot.shard == shard);
+        (!is_member || !robots.iter().all(is_in_shard)).then_some(state.version)
+    }
+
+    /// Runs a read that continues a query. It is never refused, which would waste the query's earlier reads.
+    async fn admit<T>(&self, user: u64, read: impl Future<Output = T>) -> T {
+        let _permit = self.service.platform.scheduler.admit_read(user, None).await;
+        read.await
+    }
+}
