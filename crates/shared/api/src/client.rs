@@ -334,15 +334,15 @@ impl Client {
                     unavailable_error =
                         unavailable_error.into_iter().chain([error]).max_by_key(ApiError::get_retry_delay);
                 }
-                Some((index, result)) => match (get_degradation(&result), first_result.take()) {
-                    (None, _) => {
-                        self.preferred_index.store(index, Ordering::Relaxed);
-                        return result;
+                Some((index, result)) => {
+                    self.preferred_index.store(index, Ordering::Relaxed);
+                    match (get_degradation(&result), first_result.take()) {
+                        (None, _) => return result,
+                        // The node itself may be the faulty one, so one other node gets the request.
+                        (Some(_), None) => first_result = Some(result),
+                        (Some(_), Some(first)) => return std::cmp::max_by_key(first, result, get_degradation),
                     }
-                    // The node itself may be the faulty one, so one other node gets the request.
-                    (Some(_), None) => first_result = Some(result),
-                    (Some(_), Some(first)) => return std::cmp::max_by_key(first, result, get_degradation),
-                },
+                }
             }
         }
     }
