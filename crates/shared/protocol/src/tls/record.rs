@@ -47,33 +47,32 @@ impl RecordCipher {
         Nonce::assume_unique_for_key(rustls::crypto::cipher::Nonce::new(&self.iv, self.record_count - 1).0)
     }
 
-    /// Appends the record of `content`, which has at most [`MAX_CONTENT_BYTES`], to `output`.
-    pub fn seal_record(&mut self, content_type: ContentType, content: &[u8], output: &mut Vec<u8>) {
-        let [high, low] = ((content.len() + 1 + TAG_BYTES) as u16).to_be_bytes();
-        let (header, nonce) = ([ContentType::ApplicationData.into(), 3, 3, high, low], self.take_nonce());
-        output.extend_from_slice(&header);
-        let result = self.key.seal_out_of_place_append(nonce, Aad::from(header), content, &[content_type.into()], output);
-        result.expect("a record is below the cipher's size limit");
+    /// Appends a record to `output`. `append_content` appends at most [`MAX_CONTENT_BYTES`].
+    pub fn seal_record(
+        &mut self,
+        content_type: ContentType,
+        output: &mut Vec<u8>,
+        append_content: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let start = output.len();
+        output.extend_from_slice(&[ContentType::ApplicationData.into(), 3, 3, 0, 0]);
+        append_content(output);
+        output.push(content_type.into());
+        let (header, body) = output[start..].split_at_mut(HEADER_BYTES);
+        header[3..].copy_from_slice(&((body.len() + TAG_BYTES) as u16).to_be_bytes());
+        let nonce = self.take_nonce();
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), body);
+        output.extend_from_slice(tag.expect("a record is below the cipher's size limit").as_ref());
     }
 
-    /// Authenticates and decrypts `record` into `output`, which has its length less the header and the tag, or
-    /// else in place after the header. Returns the type and the content.
-    pub fn open_record<'a>(
-        &mut self,
-        record: &'a mut [u8],
-        output: Option<&'a mut [u8]>,
-    ) -> io::Result<(ContentType, &'a [u8])> {
+    /// Authenticates and decrypts `record` in place. Returns the type and length of its content,
+    /// which follows the header.
+    pub fn open_record(&mut self, record: &mut [u8]) -> io::Result<(ContentType, usize)> {
         let ((header, body), nonce) = (record.split_at_mut(HEADER_BYTES), self.take_nonce());
-        let plaintext = match output {
-            Some(output) => {
-                let (ciphertext, tag) = body.split_at(output.len());
-                self.key.open_separate_gather(nonce, Aad::from(header), ciphertext, tag, output).map(|()| output)
-            }
-            None => self.key.open_in_place(nonce, Aad::from(header), body),
-        };
+        let plaintext = self.key.open_in_place(nonce, Aad::from(header), body);
         let plaintext = plaintext.map_err(|_| create_protocol_error(Error::DecryptError))?;
         let length = plaintext.iter().rposition(|byte| *byte != 0);
         let length = length.ok_or_else(|| create_protocol_error(InvalidMessage::InvalidContentType))?;
-        Ok((plaintext[length].into(), &plaintext[..length]))
+        Ok((plaintext[length].into(), length))
     }
 }

@@ -1,6 +1,5 @@
 //! An established TLS connection. rustls's own stream copies each received byte four times and
-//! keeps buffers for an idle robot. This one encrypts from and decrypts into its caller's buffers, and keeps none
-//! (`journal/backlog-path.md`).
+//! keeps buffers for an idle robot (`journal/ingest-speed.md`). This one copies once and keeps none.
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
@@ -14,7 +13,7 @@ use rustls::{AlertDescription, ContentType, Error, ExtractedSecrets, InvalidMess
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use super::record::{
-    HEADER_BYTES, MAX_CONTENT_BYTES, OVERHEAD_BYTES, RecordCipher, TAG_BYTES, create_protocol_error, parse_record_length,
+    HEADER_BYTES, MAX_CONTENT_BYTES, OVERHEAD_BYTES, RecordCipher, create_protocol_error, parse_record_length,
 };
 
 const READ_BYTES: usize = 128 << 10;
@@ -85,27 +84,18 @@ impl TlsStream {
         }
     }
 
-    /// Decrypts the next record of `input`, into `buffer` if it fits. Returns false if it is incomplete.
-    fn open_next_record(&mut self, buffer: &mut ReadBuf<'_>) -> io::Result<bool> {
+    /// Processes the next record of `input`. Returns false if it is incomplete.
+    fn open_next_record(&mut self) -> io::Result<bool> {
         let encrypted = &mut self.input[self.record_offset..];
         let length = encrypted.first_chunk().map(parse_record_length).transpose()?;
         let Some(record) = length.and_then(|length| encrypted.get_mut(..length)) else {
             return Ok(false);
         };
         let mut receiver = self.receiver.take().ok_or_else(|| create_protocol_error(Error::DecryptError))?;
-        let (start, record_length) = (self.record_offset + HEADER_BYTES, record.len());
-        // SAFETY: the cipher only writes to these bytes, and they are read only after it has written all of them.
-        let unfilled = unsafe { &mut *(std::ptr::from_mut(buffer.unfilled_mut()) as *mut [u8]) };
-        let output = record_length.checked_sub(HEADER_BYTES + TAG_BYTES).and_then(|length| unfilled.get_mut(..length));
-        let is_in_place = output.is_none();
-        match receiver.open_record(record, output)? {
-            (ContentType::ApplicationData, content) if is_in_place => self.content = start..start + content.len(),
-            (ContentType::ApplicationData, content) => {
-                let length = content.len();
-                // SAFETY: `content` is the start of the unfilled bytes.
-                unsafe { buffer.assume_init(length) };
-                buffer.advance(length);
-            }
+        let (content_type, content_length) = receiver.open_record(record)?;
+        let start = self.record_offset + HEADER_BYTES;
+        match (content_type, &record[HEADER_BYTES..][..content_length]) {
+            (ContentType::ApplicationData, _) => self.content = start..start + content_length,
             (ContentType::Handshake, message @ (KEY_UPDATE | KEY_UPDATE_REQUEST)) => {
                 self.is_key_update_requested |= message == KEY_UPDATE_REQUEST;
                 receiver = self.key_schedule.derive_receiver()?;
@@ -118,7 +108,7 @@ impl TlsStream {
             }
             _ => return Err(create_protocol_error(InvalidMessage::InvalidContentType)),
         }
-        self.record_offset += record_length;
+        self.record_offset += record.len();
         self.receiver = Some(receiver);
         Ok(true)
     }
@@ -158,12 +148,9 @@ impl TlsStream {
 impl AsyncRead for TlsStream {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        let remaining = buffer.remaining();
         while this.content.is_empty() {
-            if !this.open_next_record(buffer)? {
+            if !this.open_next_record()? {
                 ready!(this.poll_receive(context))?;
-            } else if buffer.remaining() < remaining {
-                return Poll::Ready(Ok(()));
             }
         }
         let length = this.content.len().min(buffer.remaining());
@@ -189,24 +176,21 @@ impl AsyncWrite for TlsStream {
         this.output = SPARE_OUTPUT.take();
         this.output.reserve_exact(length + length.div_ceil(MAX_CONTENT_BYTES) * OVERHEAD_BYTES);
         if std::mem::take(&mut this.is_key_update_requested) || this.sender.record_count >= MAX_RECORDS_PER_KEY {
-            this.sender.seal_record(ContentType::Handshake, KEY_UPDATE, &mut this.output);
+            this.sender.seal_record(ContentType::Handshake, &mut this.output, |output| output.extend(KEY_UPDATE));
             this.sender = this.key_schedule.derive_sender()?;
         }
-        let (mut slices, mut slice, mut gathered) = (slices.iter(), &[][..], Vec::new());
+        let (mut slices, mut slice) = (slices.iter(), &[][..]);
         for offset in (0..length).step_by(MAX_CONTENT_BYTES) {
-            let content_length = MAX_CONTENT_BYTES.min(length - offset);
-            gathered.clear();
-            while gathered.len() + slice.len() < content_length {
-                gathered.reserve(if slice.is_empty() { 0 } else { content_length - gathered.len() });
-                gathered.extend_from_slice(slice);
-                slice = slices.next().expect("the slices hold at least length bytes");
-            }
-            let mut content = slice.split_off(..content_length - gathered.len()).expect("the loop found enough bytes");
-            if !gathered.is_empty() {
-                gathered.extend_from_slice(content);
-                content = &gathered;
-            }
-            this.sender.seal_record(ContentType::ApplicationData, content, &mut this.output);
+            this.sender.seal_record(ContentType::ApplicationData, &mut this.output, |output| {
+                let end = output.len() + MAX_CONTENT_BYTES.min(length - offset);
+                while output.len() + slice.len() < end {
+                    output.extend_from_slice(slice);
+                    slice = slices.next().expect("the slices hold at least length bytes");
+                }
+                let (head, tail) = slice.split_at(end - output.len());
+                output.extend_from_slice(head);
+                slice = tail;
+            });
         }
         Poll::Ready(Ok(length))
     }
