@@ -5,11 +5,17 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 use crate::{FairPool, Permit, WorkClass};
 
 /// The bounds of `transfers` below its capacity: while live segments are late, and while it is unused.
 const MIN_TRANSFER_BYTES: usize = 512 << 10;
 const IDLE_TRANSFER_BYTES: usize = 4 << 20;
+/// Above this size, `transfers` also shrinks while backlog takes longer than this to save. A longer queue adds
+/// no throughput, and its fresh pages cost a tenth of a short storm's CPU (`journal/backlog-path.md`).
+const SHORT_QUEUE_BYTES: usize = 16 << 20;
+const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(100);
 /// The size of a query's read is known only afterwards. It counts as this, within these numbers of reads at once.
 const READ_BYTES: usize = 512 << 10;
 const MIN_CONCURRENT_READS: usize = 4;
@@ -21,7 +27,7 @@ const MIN_UPLOADER_COUNT: usize = 16;
 const FRAME_SHARE_COUNT: usize = 8;
 
 /// What the delay of live segments says about the last 100 ms.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Congestion {
     /// The largest delay, as a multiple of the tolerated one.
     pub lateness: f64,
@@ -44,13 +50,14 @@ pub struct Scheduler {
     pub uploaders: FairPool,
     /// The queries that gather evidence.
     pub queries: FairPool,
+    backlog_delay: Mutex<Duration>,
 }
 
 impl Default for Scheduler {
     fn default() -> Self {
         let [transfers, frames, uploaders, queries] =
             [IDLE_TRANSFER_BYTES, IDLE_TRANSFER_BYTES, MAX_UPLOADER_COUNT, 1].map(FairPool::new);
-        Self { transfers, frames, uploaders, queries }
+        Self { transfers, frames, uploaders, queries, backlog_delay: Mutex::default() }
     }
 }
 
@@ -76,13 +83,40 @@ impl Scheduler {
         self.transfers.get_held() > 0 && self.transfers.get_limit() > MIN_TRANSFER_BYTES
     }
 
+    /// Notes the time from the start of the latest batch of backlog to its quorum.
+    pub fn set_backlog_delay(&self, delay: Duration) {
+        *self.backlog_delay.lock() = delay;
+    }
+
     /// Shrinks or grows the pools. Call it ten times a second.
     pub fn adapt_limits(&self, congestion: Congestion) {
         // The threads' weights divide the CPU. Less than this would only starve the transfers while they wait for it.
         let min_bytes = if congestion.lacks_cpu { IDLE_TRANSFER_BYTES } else { MIN_TRANSFER_BYTES };
-        self.transfers.adapt_limit(congestion.lateness, min_bytes, IDLE_TRANSFER_BYTES);
+        let delay = std::mem::take(&mut *self.backlog_delay.lock());
+        let is_long = self.transfers.get_limit() > SHORT_QUEUE_BYTES;
+        let backlog_lateness = if is_long { delay.div_duration_f64(MAX_BACKLOG_DELAY).min(1.0) } else { 0.0 };
+        self.transfers.adapt_limit(congestion.lateness.max(backlog_lateness), min_bytes, IDLE_TRANSFER_BYTES);
         let to_lateness = |must_yield| if must_yield { congestion.lateness } else { 0.5 };
         self.uploaders.adapt_limit(to_lateness(congestion.is_saturated), MIN_UPLOADER_COUNT, MAX_UPLOADER_COUNT);
         self.queries.adapt_limit(to_lateness(congestion.must_queries_yield), 1, usize::MAX);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn keeps_a_long_queue_of_transfers_only_while_backlog_is_saved_promptly() {
+        let scheduler = Scheduler::default();
+        scheduler.set_backlog_budget(64 << 20);
+        let _permit = scheduler.transfers.acquire((WorkClass::Backlog, 0), 64 << 20).await;
+        for (delay_ms, expected_mib) in [(400, 14..=19), (40, 64..=64), (110, 14..=19)] {
+            for _ in 0..50 {
+                scheduler.set_backlog_delay(Duration::from_millis(delay_ms));
+                scheduler.adapt_limits(Congestion::default());
+            }
+            assert!(expected_mib.contains(&(scheduler.transfers.get_limit() >> 20)), "delay_ms={delay_ms}");
+        }
     }
 }

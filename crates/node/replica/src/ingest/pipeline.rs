@@ -209,7 +209,7 @@ async fn process_batch(
     uploads: Vec<Upload>,
     verdicts: impl Future<Output = Vec<Verdict>>,
 ) {
-    let verdicts = verdicts.await;
+    let (started_at, verdicts) = (Instant::now(), verdicts.await);
     let (mut accepted, mut records) = (Vec::with_capacity(uploads.len()), Vec::with_capacity(uploads.len()));
     for (upload, verdict) in uploads.into_iter().zip(verdicts) {
         match context.accept_routine_segment(verdict) {
@@ -227,7 +227,7 @@ async fn process_batch(
                         .await
                         .and_then(|record| context.defer_unregistered_chain(record))
                     {
-                        Ok(record) => save_uploads(&context, class, vec![upload], vec![record]).await,
+                        Ok(record) => save_uploads(&context, class, vec![upload], vec![record], Instant::now()).await,
                         Err(refusal) => {
                             upload.refuse(&context, refusal);
                             release_uploads(&context, class, vec![upload]);
@@ -237,7 +237,7 @@ async fn process_batch(
             }
         }
     }
-    save_uploads(&context, class, accepted, records).await;
+    save_uploads(&context, class, accepted, records, started_at).await;
 }
 
 fn release_uploads(context: &Context, class: UploadClass, uploads: Vec<Upload>) {
@@ -247,7 +247,13 @@ fn release_uploads(context: &Context, class: UploadClass, uploads: Vec<Upload>) 
     }
 }
 
-async fn save_uploads(context: &Arc<Context>, class: UploadClass, uploads: Vec<Upload>, records: Vec<StoredRecord>) {
+async fn save_uploads(
+    context: &Arc<Context>,
+    class: UploadClass,
+    uploads: Vec<Upload>,
+    records: Vec<StoredRecord>,
+    started_at: Instant,
+) {
     let (priority, lane_stats) = match class {
         UploadClass::Live => (Priority::Live, &context.stats.live),
         UploadClass::Prioritized | UploadClass::Backlog => (Priority::Bulk, &context.stats.backlog),
@@ -269,6 +275,9 @@ async fn save_uploads(context: &Arc<Context>, class: UploadClass, uploads: Vec<U
         }
     };
     let stragglers = context.write_records(records, priority).await.wait_for_quorums(answer_upload).await;
+    if class == UploadClass::Backlog {
+        context.platform.scheduler.set_backlog_delay(started_at.elapsed());
+    }
     let mut stragglers = std::pin::pin!(stragglers);
     let is_complete =
         class == UploadClass::Backlog && tokio::time::timeout(THIRD_COPY_TIMEOUT, &mut stragglers).await.is_ok();
