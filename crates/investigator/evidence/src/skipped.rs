@@ -1,12 +1,11 @@
 //! Entries that a node leaves unread, and what they contribute to the time bounds of others.
 
-use cbb_causality::{Anchor, Interval, to_signed_time};
+use cbb_causality::{Anchor, ChainEntry, ClockPolicy, Timeline, estimate_times, to_signed_time};
 use cbb_format::{AnchorSummary, NameHash, SequenceSet, Summary, SummaryFlags, system};
 use cbb_spill::SpillVec;
 use serde::{Deserialize, Serialize};
 
 use crate::Receipt;
-use crate::chain::Branch;
 
 /// Stored entries of one chain on which no verdict depends, so that their absence is not a hole.
 /// Each range lies within one boot. A bundle holds them in parts.
@@ -46,27 +45,62 @@ impl SkippedEntries {
         // A receipt that is not the tightest bound of its own entry is not that of any other.
         self.receipts.extend((receipt.received_at <= latest).then_some((receipt, summary.last.monotonic_time)));
     }
+}
 
-    /// Adds each bound to the entries of `trunk` on both sides of it, from which it is carried onwards.
-    pub(crate) fn add_anchors(&self, trunk: &Branch, anchors: &mut SpillVec<Anchor>) {
-        let find_neighbours = |sequence: u64| {
-            let index = trunk.entries.partition_point(|entry| entry.sequence < sequence);
-            let next = trunk.entries.get(index).filter(|next| next.is_linked && next.sequence > sequence)?;
-            Some((index.checked_sub(1)?, index, next.monotonic_time))
-        };
-        for anchor in &self.anchors {
-            if let Some((previous, next, next_time)) = find_neighbours(anchor.sequence) {
-                let [beacon, lower, upper] = Anchor::from_anchor_entry(next, next_time, anchor);
-                anchors.extend([beacon, lower, upper]);
-                anchors.extend([lower, upper].map(|anchor| Anchor { index: previous, ..anchor }));
-            }
-        }
-        for &(Receipt { sequence, received_at }, monotonic_time) in &self.receipts {
-            if let Some((previous, next, _)) = find_neighbours(sequence) {
-                let time = to_signed_time(monotonic_time);
-                anchors.push(Anchor::from_receipt(previous, time, received_at));
-                anchors.push(Anchor::from_measurement(next, time, Interval::new(i64::MIN, received_at)));
-            }
-        }
+/// Like [`estimate_times`], for `entries` among which the `skipped` ones lie.
+///
+/// Which anchor an estimate carries depends on the entry at which two are compared. So each skipped
+/// anchor and receipt gets a placeholder entry, and the bounds equal those of a verifier that has every entry.
+pub(crate) fn estimate_times_across<'a>(
+    entries: &[ChainEntry],
+    anchors: &[Anchor],
+    skipped: impl Iterator<Item = &'a SkippedEntries>,
+    policy: &ClockPolicy,
+) -> Timeline {
+    let mut readings = Vec::new();
+    for SkippedEntries { anchors, receipts, .. } in skipped {
+        readings.extend(receipts.iter().map(|(it, time)| (it.sequence, *time, Reading::Receipt(it.received_at))));
+        // An anchor entry follows the reply at once, so the reply's time stands for its own.
+        readings.extend(anchors.iter().map(|it| (it.sequence, it.reply_monotonic_time, Reading::Anchor(it))));
     }
+    if readings.is_empty() {
+        return estimate_times(entries, anchors, policy);
+    }
+    readings.sort_by_key(|(sequence, ..)| *sequence);
+    let mut readings = readings.into_iter().peekable();
+    let (mut all_entries, mut all_anchors) = (SpillVec::<ChainEntry>::new(), SpillVec::new());
+    let mut indexes = SpillVec::with_capacity(entries.len());
+    for entry in entries {
+        while let Some((sequence, time, reading)) = readings.next_if(|(sequence, ..)| *sequence <= entry.sequence) {
+            let (index, time) = match all_entries.last().copied() {
+                _ if sequence == entry.sequence => (all_entries.len(), entry.monotonic_time),
+                Some(previous) if previous.sequence == sequence => (all_entries.len() - 1, previous.monotonic_time),
+                Some(previous) if entry.is_linked => {
+                    let monotonic_time = to_signed_time(time).min(entry.monotonic_time).max(previous.monotonic_time);
+                    let wall_time = previous.wall_time.saturating_add(monotonic_time - previous.monotonic_time);
+                    all_entries.push(ChainEntry { sequence, monotonic_time, wall_time, ..previous });
+                    (all_entries.len() - 1, monotonic_time)
+                }
+                _ => continue,
+            };
+            match reading {
+                Reading::Receipt(received_at) => all_anchors.push(Anchor::from_receipt(index, time, received_at)),
+                Reading::Anchor(anchor) => all_anchors.extend(Anchor::from_anchor_entry(index, time, anchor)),
+            }
+        }
+        indexes.push(all_entries.len());
+        all_entries.push(*entry);
+    }
+    all_anchors.extend(anchors.iter().map(|anchor| Anchor { index: indexes[anchor.index], ..*anchor }));
+    all_anchors.sort_by_key(|anchor| (anchor.index, anchor.monotonic_time, anchor.interval));
+    let Timeline { times, mut anomalies } = estimate_times(&all_entries, &all_anchors, policy);
+    let count_before = |end: usize| indexes.partition_point(|&index| index < end);
+    anomalies.iter_mut().for_each(|it| it.indexes = count_before(it.indexes.start)..count_before(it.indexes.end));
+    Timeline { times: indexes.iter().map(|&index| times[index]).collect(), anomalies }
+}
+
+/// What a skipped entry says about the time.
+enum Reading<'a> {
+    Receipt(i64),
+    Anchor(&'a AnchorSummary),
 }

@@ -8,6 +8,7 @@ use cbb_spill::SpillVec;
 use crate::SkippedEntries;
 use crate::chain::{Branch, Position, find_entry};
 use crate::segment::LoadedSegment;
+use crate::skipped::estimate_times_across;
 
 /// Sets the timeline of each of `branches`.
 pub(crate) fn estimate_branch_times(
@@ -16,22 +17,21 @@ pub(crate) fn estimate_branch_times(
     skipped: &[(ChainId, SkippedEntries)],
     policy: &ClockPolicy,
 ) {
-    let anchors = collect_anchors(branches, segments, skipped);
+    let anchors = collect_anchors(branches, segments);
     for branch_index in 0..branches.len() {
         let branch = &branches[branch_index];
         branches[branch_index].timeline = match branch.parent {
-            None => estimate_times(&branch.entries, &anchors[branch_index], policy),
+            None => {
+                let skipped = skipped.iter().filter(|(chain, _)| *chain == branch.chain).map(|(_, skipped)| skipped);
+                estimate_times_across(&branch.entries, &anchors[branch_index], skipped, policy)
+            }
             Some(_) => estimate_with_ancestors(branches, &anchors, branch_index, policy),
         };
     }
 }
 
 /// Returns the anchors of each branch, sorted by index.
-fn collect_anchors(
-    branches: &[Branch],
-    segments: &[LoadedSegment],
-    skipped: &[(ChainId, SkippedEntries)],
-) -> Vec<SpillVec<Anchor>> {
+fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<SpillVec<Anchor>> {
     let mut anchors = vec![SpillVec::new(); branches.len()];
     let without_final_seal = Vec::from_iter(segments.iter().filter(|loaded| loaded.segment.get_final_seal().is_none()));
     for loaded in segments {
@@ -73,10 +73,7 @@ fn collect_anchors(
             }
         }
     }
-    for (branch, anchors) in branches.iter().zip(&mut anchors) {
-        for (_, skipped) in skipped.iter().filter(|(chain, _)| *chain == branch.chain) {
-            skipped.add_anchors(branch, anchors);
-        }
+    for anchors in &mut anchors {
         anchors.sort_by_key(|anchor| (anchor.index, anchor.monotonic_time, anchor.interval));
     }
     anchors

@@ -93,6 +93,12 @@ pub fn export_streamed(robots: &[Robot], file: &[u8], redaction: Redaction, plan
     let answer = assemble_unordered(header.clone(), evidence.robots.iter().cloned().map(decode).collect()).unwrap();
     answer.check_log(&log_proofs, &create_trust_root(2).log, manifest.export.exported_at).unwrap();
     assert_eq!(Some(answer.get_summary().event_count), manifest.claims.event_count);
+    // Otherwise an entry at an end of the window could be listed by the verifier, and withheld by the node.
+    let expected = verify(file, 2).unwrap().answer;
+    for event in answer.loaded_events() {
+        let mut others = expected.find_events(event.robot(), event.sequence()).into_iter();
+        assert!(others.any(|other| other.interval() == event.interval()), "{event:?}");
+    }
 
     let (mut ids, mut pieces, mut streamed_count) = (Vec::new(), vec![BundleWriter::new().start()], 0);
     for (robot, entries) in answer.get_robots().iter().filter_map(|it| Some((it.get_record(), it.get_streamed()?))) {
@@ -139,6 +145,25 @@ fn inside_of_the_window_is_streamed_if_the_robot_is_selected() {
                 "{selection:?}: {streamed_count}"
             );
         }
+    }
+}
+
+#[test]
+fn node_computes_the_verifiers_bounds_from_anchors_with_slow_replies() {
+    let mut robot = Robot::enroll("cart", at(0));
+    robot.boot(at(1));
+    for step in 1..2000 {
+        robot.record(at(step * 10), Input::new("move"));
+        match step % 100 {
+            // At its own entry each anchor loses to a later one, although it is the tightest for an earlier entry.
+            0 if step >= 200 => robot.anchor_with_delays(at(step * 10 + 5), 0, 1_500_000_000),
+            other if other % 10 == 0 => robot.seal(),
+            _ => {}
+        }
+    }
+    let robots = [robot];
+    for from in [4500, 6200, 9900] {
+        assert!(check_streamed_export(&robots, &export_witnessed(&robots, select(from, 17_000)), 0) > 400);
     }
 }
 

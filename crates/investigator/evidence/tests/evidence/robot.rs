@@ -190,13 +190,19 @@ impl Robot {
 
     /// Records an anchor with a beacon that is 50 ms old, and seals it.
     pub fn anchor(&mut self, time: i64) {
-        let issued = TimeInterval { earliest: time - 50 * MILLISECOND, latest: time };
+        self.anchor_with_delays(time, 0, 0);
+    }
+
+    /// Records an anchor whose request and reply took these times.
+    pub fn anchor_with_delays(&mut self, time: i64, request_delay: i64, reply_delay: i64) {
+        let node_time = time - reply_delay;
+        let issued = TimeInterval { earliest: node_time - 50 * MILLISECOND, latest: node_time };
         let monotonic_time = self.get_monotonic_time(time);
         let anchor = Anchor {
             beacon: Beacon::new(NodeId(1), issued, &derive_key("node")),
-            request_monotonic_time: monotonic_time as u64,
+            request_monotonic_time: self.get_monotonic_time(node_time - request_delay) as u64,
             reply_monotonic_time: monotonic_time as u64,
-            node_time: TimeInterval { earliest: time - MILLISECOND, latest: time + MILLISECOND },
+            node_time: TimeInterval { earliest: node_time - MILLISECOND, latest: node_time + MILLISECOND },
         };
         if self.anchor.is_none() && self.first_boot < self.header.boot {
             self.record_system(time, &SystemEvent::Clock { first_boot: self.first_boot });
