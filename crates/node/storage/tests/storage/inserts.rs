@@ -189,3 +189,29 @@ fn evidence_of_a_segment_ends_with_its_seals() {
     assert!(finding.get_disclosable_evidence().ends_with(&seal));
     assert_eq!(Segment::get_envelope_bytes(&bytes[1..]).len(), 34, "malformed bytes");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn records_that_threads_insert_at_once_are_stored_once_and_readable_during_flushes() {
+    let store = open_store(&MemoryFileSystem::default()).await;
+    // Robots 1 and 65 share a partition.
+    let chains = [1, 2, 3, 65].map(|robot| TestChain::generate(robot, 2000));
+    let records = chains.each_ref().map(|chain| chain.build_records(10));
+    let insert_all = |_| {
+        let (store, records) = (store.clone(), records.clone());
+        tokio::spawn(async move {
+            for index in 0..records[0].len() {
+                let batch = Vec::from_iter(records.iter().map(|records| records[index].clone()));
+                store.insert(batch.clone(), Priority::Live).await.unwrap();
+                for record in batch {
+                    let (stream, last) = (record.get_summary().stream, record.get_summary().range.sequences.last);
+                    let page = store.read_metadata(&stream, SequenceRange::new(0, last), usize::MAX).await.unwrap();
+                    assert_eq!((page.records.len(), page.records.last()), (index + 1, Some(&record.metadata)));
+                }
+            }
+        })
+    };
+    futures::future::try_join_all((0..4).map(insert_all)).await.unwrap();
+    let stats = store.get_stats();
+    assert_eq!((stats.inserted_records, stats.duplicate_records, stats.pending_bytes), (800, 2400, 0));
+    assert_complete(&store, &chains).await;
+}
