@@ -12,7 +12,6 @@ mod anchors;
 mod block;
 mod block_read;
 mod branching;
-mod buffer_pool;
 mod cache;
 mod catalog;
 pub mod cold;
