@@ -116,7 +116,6 @@ impl Context {
         self: &Arc<Self>,
         coordinator_version: u64,
         mut records: Vec<StoredRecord>,
-        buffer: Option<bytes::Bytes>,
         priority: Priority,
     ) -> impl Future<Output = Result<Vec<Placement>, StoreError>> + Send + use<> {
         let removed_robots = self.fencing.removed_robots.read();
@@ -133,7 +132,7 @@ impl Context {
             placements.push(if is_accepted { Placement::Durable } else { Placement::Fenced });
             is_accepted
         });
-        let insertion = self.store.insert_from_buffer(records, buffer, priority);
+        let insertion = self.store.insert(records, priority);
         let context = self.clone();
         async move {
             context.report_forks(&insertion.await?).await;

@@ -36,8 +36,6 @@ pub enum WriteError {
 #[derive(Serialize, Deserialize)]
 struct Replicate<const IS_LIVE: bool> {
     coordinator_version: u64,
-    /// The zeros after the last record.
-    padding_length: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,8 +87,7 @@ fn register_replicate<const IS_LIVE: bool>(context: &Arc<Context>, priority: Pri
     context.mesh.register_with_attachment(move |_, request: Replicate<IS_LIVE>, attachment| {
         let context = handler_context.clone();
         async move {
-            let bytes = attachment.slice(..attachment.len().saturating_sub(request.padding_length));
-            let records = StoredRecord::parse_all(&bytes).map_err(|error| error.to_string())?;
+            let records = StoredRecord::parse_all(&attachment).map_err(|error| error.to_string())?;
             let state = context.control.get_state();
             let is_replica = |record: &StoredRecord| {
                 get_replicas(&state, record).is_some_and(|replicas| replicas.contains(&context.node_id))
@@ -98,7 +95,7 @@ fn register_replicate<const IS_LIVE: bool>(context: &Arc<Context>, priority: Pri
             if state.version < request.coordinator_version && !records.iter().all(is_replica) {
                 context.wait_for_version(request.coordinator_version).await;
             }
-            context.confirm_records(request.coordinator_version, records, Some(attachment), priority).await
+            context.confirm_records(request.coordinator_version, records, priority).await
         }
         .map(|result| (result, Vec::new()))
     });
@@ -191,11 +188,10 @@ impl Context {
         self: &Arc<Self>,
         version: u64,
         records: Vec<StoredRecord>,
-        buffer: Option<Bytes>,
         priority: Priority,
     ) -> BoxFuture<'static, Result<Confirmation, String>> {
         let incarnation = self.incarnation;
-        let insertion = self.insert_records(version, records, buffer, priority);
+        let insertion = self.insert_records(version, records, priority);
         Box::pin(async move {
             Ok(Confirmation { incarnation, placements: insertion.await.map_err(|error| error.to_string())? })
         })
@@ -205,20 +201,16 @@ impl Context {
         &self,
         peer: NodeId,
         coordinator_version: u64,
-        (attachment, padding_length): (Vec<Bytes>, usize),
+        attachment: Vec<Bytes>,
     ) -> BoxFuture<'static, Result<Confirmation, String>> {
         let timeout = if IS_LIVE { LIVE_TIMEOUT } else { BULK_TIMEOUT };
-        let call = self.mesh.call_with_attachment(
-            peer,
-            &Replicate::<IS_LIVE> { coordinator_version, padding_length },
-            attachment,
-            timeout,
-        );
+        let call =
+            self.mesh.call_with_attachment(peer, &Replicate::<IS_LIVE> { coordinator_version }, attachment, timeout);
         Box::pin(async move { call.await.map_err(|error| error.to_string())?.0 })
     }
 
     /// Sends each record to its three replicas, of which this node must be one.
-    pub async fn write_records(self: &Arc<Self>, mut records: Vec<StoredRecord>, priority: Priority) -> PendingWrite {
+    pub async fn write_records(self: &Arc<Self>, records: Vec<StoredRecord>, priority: Priority) -> PendingWrite {
         let state = self.control.get_state();
         let get_shard = |record: &StoredRecord| {
             state
@@ -248,24 +240,8 @@ impl Context {
         let mut write =
             PendingWrite { context: self.clone(), targets: Vec::new(), replies: FuturesUnordered::new(), admissions };
         let local_indexes = indexes_by_node.remove(&self.node_id).unwrap_or_default();
-        // Off unless `CBB_SHARED_FRAMES` is set: it saves one copy on each replica (`journal/live-writes.md`).
-        static SHARES_FRAMES: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("CBB_SHARED_FRAMES").is_some());
-        let length: usize = records.iter().map(StoredRecord::get_length).sum();
-        let buffer = (*SHARES_FRAMES && priority == Priority::Live && length > 0).then(|| {
-            let mut buffer = cbb_platform::allocate_log_buffer(length.next_multiple_of(4096));
-            records.iter().flat_map(StoredRecord::get_parts).for_each(|part| buffer.extend_from_slice(part));
-            buffer.resize(length.next_multiple_of(4096), 0);
-            let buffer = buffer.freeze();
-            let mut rest = buffer.clone();
-            records.iter_mut().for_each(|record| record.move_to(&mut rest));
-            buffer
-        });
         for (peer, record_indexes) in indexes_by_node {
-            let attachment = match buffer.as_ref().filter(|_| record_indexes.len() == records.len()) {
-                Some(buffer) => (vec![buffer.clone()], buffer.len() - length),
-                None => (encode_records(record_indexes.iter().map(|index| &records[*index])), 0),
-            };
+            let attachment = encode_records(record_indexes.iter().map(|index| &records[*index]));
             write.add_target(peer, record_indexes, || match priority {
                 Priority::Live => self.replicate::<true>(peer, state.version, attachment),
                 Priority::Bulk => self.replicate::<false>(peer, state.version, attachment),
@@ -277,7 +253,7 @@ impl Context {
             .filter_map(|(record, admission)| admission.is_ok().then_some(record))
             .collect();
         write.add_target(self.node_id, local_indexes, || {
-            self.confirm_records(state.version, admitted_records, buffer, priority)
+            self.confirm_records(state.version, admitted_records, priority)
         });
         write
     }

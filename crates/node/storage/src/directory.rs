@@ -7,11 +7,11 @@ use bytes::Bytes;
 use cbb_platform::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode};
 use serde::{Deserialize, Serialize};
 
+use crate::buffer_pool::allocate_aligned;
 use crate::cache::WeightedCache;
 use crate::error::ReadError;
 use crate::stats::Counter;
 use crate::{StoreConfig, StoreError};
-use cbb_platform::allocate_aligned;
 
 const MAX_OPEN_FILES: usize = 256;
 
@@ -66,11 +66,6 @@ impl WritableFile {
     pub fn write(&self, bytes: &[u8], offset: u64) -> Result<(), StoreError> {
         self.written_bytes.add(bytes.len() as u64);
         (self.file.write_all_at(bytes, offset)).map_err(|error| StoreError::from_write(&self.path, error))
-    }
-
-    pub fn write_parts(&self, parts: &[Bytes], offset: u64) -> Result<(), StoreError> {
-        self.written_bytes.add(parts.iter().map(Bytes::len).sum::<usize>() as u64);
-        (self.file.write_parts_at(parts, offset)).map_err(|error| StoreError::from_write(&self.path, error))
     }
 
     /// Durably sets the file's length.

@@ -10,10 +10,10 @@ use cbb_format::codec::compute_checksum;
 use cbb_platform::DIRECT_IO_ALIGNMENT;
 
 use crate::block::{Block, parse_records};
+use crate::buffer_pool::BufferPool;
 use crate::directory::{Directory, FileId, FileKind, Location};
 use crate::error::ReadError;
 use crate::ranges::Layer;
-use cbb_platform::BufferPool;
 
 const HEADER_LENGTH: usize = 24;
 const DESCRIPTOR_LENGTH: usize = 16;
@@ -61,38 +61,6 @@ pub(crate) fn encode_frame<'a>(
         .collect();
     output.resize(length, 0);
     Frame { bytes: output.freeze(), locations }
-}
-
-/// Returns the header and the buffers of a frame whose `blocks` stay in the aligned buffers that they arrived in,
-/// and the offset of each block. A descriptor without metadata skips the bytes before a block.
-pub(crate) fn assemble_frame(file: FileId, offset: u64, blocks: &[(&Block, &Bytes)]) -> (Vec<Bytes>, Vec<u64>) {
-    let mut end = HEADER_LENGTH + (2 * blocks.len() + 1) * DESCRIPTOR_LENGTH;
-    let header_length = end.next_multiple_of(DIRECT_IO_ALIGNMENT);
-    let mut header = cbb_platform::allocate_aligned(header_length);
-    header.put_u32_le(0);
-    header.put_u32_le(2 * blocks.len() as u32 + 1);
-    header.put_u64_le(file.0);
-    header.put_u64_le(offset);
-    let (mut parts, mut offsets, mut length) = (vec![Bytes::new()], Vec::with_capacity(blocks.len()), header_length);
-    for run in blocks.chunk_by(|left, right| left.1.as_ptr() == right.1.as_ptr()) {
-        for (block, buffer) in run {
-            let start = length + (block.records[0].metadata.as_ptr().addr() - buffer.as_ptr().addr());
-            let Layer { branch, generation } = block.layer;
-            [0, 0, 0, (start - end) as u32, branch, generation, block.metadata_length as u32, block.length as u32]
-                .into_iter()
-                .for_each(|value| header.put_u32_le(value));
-            offsets.push(offset + start as u64);
-            end = start + block.length;
-        }
-        length += run[0].1.len();
-        parts.push(run[0].1.clone());
-    }
-    [0, 0, 0, (length - end) as u32].into_iter().for_each(|value| header.put_u32_le(value));
-    let checksum = compute_checksum(&header[4..]);
-    header[..4].copy_from_slice(&checksum.to_le_bytes());
-    header.resize(header_length, 0);
-    parts[0] = header.freeze();
-    (parts, offsets)
 }
 
 /// An intact block that a scan found.
@@ -200,10 +168,6 @@ pub(crate) fn scan_file(
         while descriptors.has_remaining() {
             let layer = Layer { branch: descriptors.get_u32_le(), generation: descriptors.get_u32_le() };
             let (metadata_length, length) = (descriptors.get_u32_le(), descriptors.get_u32_le());
-            if metadata_length == 0 {
-                offset += u64::from(length);
-                continue;
-            }
             let bytes = scanner.read(offset, length.into())?.unwrap_or_default();
             match parse_records(&bytes, metadata_length as usize) {
                 Ok(records) => {

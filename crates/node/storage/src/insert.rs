@@ -88,7 +88,6 @@ fn admit_insert(Tables { disk, queues, .. }: &Tables, priority: Priority) -> Res
 pub(crate) fn insert_records(
     reader: &Reader,
     records: Vec<StoredRecord>,
-    buffer: Option<bytes::Bytes>,
     priority: Priority,
 ) -> impl Future<Output = Result<Vec<InsertOutcome>, StoreError>> + Send + use<> {
     let tables = reader.tables.clone();
@@ -98,7 +97,7 @@ pub(crate) fn insert_records(
         let (mut deferred, mut awaits_original) = (Vec::new(), false);
         let (outcomes, mut tickets) = tables.queues.submit(priority, |queued| {
             queued.reserve_exact(records.len());
-            let outcomes = Vec::from_iter(records.into_iter().enumerate().map(|(index, record)| {
+            Vec::from_iter(records.into_iter().enumerate().map(|(index, record)| {
                 let (key, range) = (record.get_summary().stream, record.get_summary().range);
                 tables.streams.update_stream(&key, |slot, stream| {
                     match choose_branch(&stream.accepted, &range, &InteriorComparisons::default()) {
@@ -111,9 +110,7 @@ pub(crate) fn insert_records(
                         }
                     }
                 })
-            }));
-            queued.iter_mut().for_each(|record| record.buffer.clone_from(&buffer));
-            outcomes
+            }))
         });
         if awaits_original {
             tickets = tables.queues.get_all_tickets();

@@ -12,6 +12,7 @@ mod anchors;
 mod block;
 mod block_read;
 mod branching;
+mod buffer_pool;
 mod cache;
 mod catalog;
 pub mod cold;

@@ -10,14 +10,14 @@ use tokio::time::Instant;
 
 use crate::StoreError;
 use crate::block::RecordBytes;
+use crate::buffer_pool::BufferPool;
 use crate::directory::{FileId, FileKind, WritableFile};
 use crate::disk::Disk;
 use crate::flush::Flusher;
-use crate::frame::{Frame, assemble_frame, encode_frame};
+use crate::frame::{Frame, encode_frame};
 use crate::index::Entry;
 use crate::tables::{Files, OpenLog, Tables};
 use crate::write_queue::{LIVE_WRITER, QueuedRecord, WRITER_COUNT};
-use cbb_platform::BufferPool;
 
 /// A write-ahead log of this age has two full blocks of each stream. It is then closed at a sixth of
 /// its limit, because fresh memory and fresh disk blocks cost more than recycled ones.
@@ -169,33 +169,20 @@ impl LogWriter {
         let write_frame = || {
             let (batch, file, pool) = (batch.clone(), log.file.clone(), self.pool.clone());
             disk.try_write(move |_| {
-                let blocks: Option<Vec<_>> = batch.iter().map(|it| Some((&it.block, it.buffer.as_ref()?))).collect();
-                if let Some(blocks) = blocks {
-                    let (parts, offsets) = assemble_frame(file.id, offset, &blocks);
-                    file.write_parts(&parts, offset)?;
-                    file.sync()?;
-                    return Ok(Err((parts.iter().map(|part| part.len() as u64).sum::<u64>(), offsets)));
-                }
                 let frame = encode_frame(file.id, offset, batch.iter().map(|it| &it.block), &mut pool.lock());
                 file.write(&frame.bytes, offset)?;
                 file.sync()?;
-                Ok(Ok(frame))
+                Ok(frame)
             })
         };
         let started_at = Instant::now();
         let frame = disk.retry_while_full(write_frame).await?;
         let (wait_duration, write_duration) = (started_at - due_at, started_at.elapsed());
-        log.length += frame.as_ref().map_or_else(|(length, _)| *length, |frame| frame.bytes.len() as u64);
+        log.length += frame.bytes.len() as u64;
         self.batch = Arc::into_inner(batch).expect("the finished job has dropped its reference");
-        match frame {
-            Err((_, offsets)) => {
-                for (mut record, offset) in self.batch.drain(..).zip(offsets) {
-                    record.block.records[0].log_offset = offset;
-                    tables.streams.add_live_block(record.slot, log.file.id, &mut record.block);
-                }
-            }
-            Ok(frame) if self.writer_index == LIVE_WRITER => self.publish_live_records(log.file.id, offset, frame),
-            Ok(frame) => self.publish_bulk_blocks(&ranges, frame),
+        match self.writer_index {
+            LIVE_WRITER => self.publish_live_records(log.file.id, offset, frame),
+            _ => self.publish_bulk_blocks(&ranges, frame),
         }
         tables.update_log(log.file.id, |open_log| open_log.length = log.length);
         self.log = Some(log);
@@ -213,7 +200,7 @@ impl LogWriter {
 
     /// Moves the batch to the memtable, now that `frame` is synced at `offset` of `log`.
     fn publish_live_records(&mut self, log: FileId, offset: u64, frame: Frame) {
-        for (QueuedRecord { slot, block, .. }, location) in self.batch.iter_mut().zip(frame.locations) {
+        for (QueuedRecord { slot, block }, location) in self.batch.iter_mut().zip(frame.locations) {
             // The memtable refers to the frame, and so releases the caller's buffers.
             let start = (location.offset - offset) as usize;
             let middle = start + block.metadata_length;

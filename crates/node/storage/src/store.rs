@@ -91,23 +91,7 @@ impl Store {
         records: Vec<StoredRecord>,
         priority: Priority,
     ) -> impl Future<Output = Result<Vec<InsertOutcome>, StoreError>> + Send + use<> {
-        self.insert_from_buffer(records, None, priority)
-    }
-
-    /// As [`Store::insert`]. An aligned `buffer` that has all `records` in order is appended to the log unchanged.
-    pub fn insert_from_buffer(
-        &self,
-        records: Vec<StoredRecord>,
-        buffer: Option<bytes::Bytes>,
-        priority: Priority,
-    ) -> impl Future<Output = Result<Vec<InsertOutcome>, StoreError>> + Send + use<> {
-        let is_aligned = |buffer: &bytes::Bytes| (buffer.as_ptr().addr() | buffer.len()).is_multiple_of(4096);
-        insert_records(
-            &self.reader,
-            records,
-            buffer.filter(is_aligned).filter(|_| priority == Priority::Live),
-            priority,
-        )
+        insert_records(&self.reader, records, priority)
     }
 
     /// Returns a future that resolves once the inserts submitted before this call have ended, and

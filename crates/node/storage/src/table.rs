@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use crate::StoreError;
 use crate::block::Block;
+use crate::buffer_pool::BufferPool;
 use crate::directory::{FileId, FileKind, WritableFile};
 use crate::disk::Disk;
 use crate::frame::{TARGET_FRAME_BYTES, encode_frame};
 use crate::index::{Entry, IndexFile, Target, write_index};
-use cbb_platform::BufferPool;
 
 /// An index, and its data file if it has one, that are synced but not yet in the catalog.
 pub(crate) struct Table {

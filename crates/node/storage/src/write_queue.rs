@@ -34,14 +34,12 @@ pub(crate) type Tickets = [u64; WRITER_COUNT];
 pub(crate) struct QueuedRecord {
     pub slot: StreamSlot,
     pub block: Block,
-    /// The aligned buffer that has the record, if any.
-    pub buffer: Option<bytes::Bytes>,
 }
 
 impl QueuedRecord {
     #[inline]
     pub fn new(slot: StreamSlot, branch: Branch, record: StoredRecord) -> Self {
-        Self { slot, buffer: None, block: Block::new(Layer::original(branch), record) }
+        Self { slot, block: Block::new(Layer::original(branch), record) }
     }
 }
 

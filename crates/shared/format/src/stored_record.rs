@@ -256,12 +256,6 @@ impl StoredRecord {
         Ok(records)
     }
 
-    /// Takes this record's encoding from the start of `copy`, and refers to it from now on.
-    pub fn move_to(&mut self, copy: &mut Bytes) {
-        self.metadata.bytes = copy.split_to(self.metadata.bytes.len());
-        self.segment = copy.split_to(self.segment.len());
-    }
-
     /// Returns the index data.
     pub fn get_summary(&self) -> &Summary {
         &self.metadata.summary

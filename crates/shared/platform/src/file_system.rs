@@ -81,11 +81,6 @@ pub trait File: Send + Sync {
     /// Writes `bytes` at `offset`. They are durable only after [`File::sync`].
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
 
-    /// Writes the concatenation of `parts` at `offset`.
-    fn write_parts_at(&self, parts: &[bytes::Bytes], offset: u64) -> io::Result<()> {
-        self.write_all_at(&parts.concat(), offset)
-    }
-
     /// Returns the length in bytes.
     fn get_length(&self) -> io::Result<u64>;
 

@@ -4,7 +4,6 @@
 //! simulated clock, disk and network.
 
 mod accepted_socket;
-mod buffer_pool;
 mod clock;
 mod event_loop;
 mod executor;
@@ -25,7 +24,6 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-pub use buffer_pool::{BufferPool, allocate_aligned, allocate_log_buffer};
 pub use clock::{Clock, SystemClock, TokioClock};
 pub use event_loop::{EventLoopKind, configure_event_loop, get_event_loop_index};
 pub use executor::{Executor, InlineExecutor, Job, ThreadPoolExecutor, WorkClass};

@@ -22,17 +22,6 @@ impl File for fs::File {
         FileExt::write_all_at(self, bytes, offset)
     }
 
-    fn write_parts_at(&self, parts: &[bytes::Bytes], mut offset: u64) -> io::Result<()> {
-        let mut slices = Vec::from_iter(parts.iter().map(|part| io::IoSlice::new(part)));
-        let mut slices = &mut slices[..];
-        while !slices.is_empty() {
-            let length = rustix::io::pwritev(self, slices, offset)?;
-            io::IoSlice::advance_slices(&mut slices, length);
-            offset += length as u64;
-        }
-        Ok(())
-    }
-
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

@@ -37,23 +37,12 @@ pub struct FrameReader<R> {
     header: [u8; HEADER_BYTES],
     header_length: usize,
     body: Vec<u8>,
-    /// Whether an attachment of whole pages is read into a buffer that suits direct I/O.
-    pub aligns_attachments: bool,
-    aligned_attachment: Option<BytesMut>,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Creates a reader that refuses frames longer than `max_frame_bytes`.
     pub fn new(input: R, max_frame_bytes: usize) -> Self {
-        Self {
-            input,
-            max_frame_bytes,
-            header: [0; HEADER_BYTES],
-            header_length: 0,
-            body: Vec::new(),
-            aligns_attachments: false,
-            aligned_attachment: None,
-        }
+        Self { input, max_frame_bytes, header: [0; HEADER_BYTES], header_length: 0, body: Vec::new() }
     }
 
     /// Returns the length of the next frame without reading its body. Cancel safe.
@@ -77,12 +66,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Returns the next frame, or `UnexpectedEof` at the end of the stream. Cancel safe.
     pub async fn read_frame(&mut self) -> io::Result<Frame> {
-        let mut length = self.peek_length().await?;
-        let attachment_length = (&self.header[4..]).get_u32_le() as usize;
-        if self.aligns_attachments && attachment_length > 0 && attachment_length.is_multiple_of(4096) {
-            self.aligned_attachment.get_or_insert_with(|| cbb_platform::allocate_log_buffer(attachment_length));
-            length -= attachment_length;
-        }
+        let length = self.peek_length().await?;
         self.body.reserve_exact(length - self.body.len());
         while self.body.len() < length {
             let missing_count = length - self.body.len();
@@ -90,16 +74,10 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }
-        while let Some(buffer) = self.aligned_attachment.as_mut().filter(|it| it.len() < attachment_length) {
-            let missing_count = attachment_length - buffer.len();
-            if self.input.read_buf(&mut buffer.limit(missing_count)).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
         self.header_length = 0;
         let mut attachment = Bytes::from(std::mem::take(&mut self.body));
         let message = attachment.split_to((&self.header[..]).get_u32_le() as usize);
-        Ok(Frame { message, attachment: self.aligned_attachment.take().map_or(attachment, BytesMut::freeze) })
+        Ok(Frame { message, attachment })
     }
 }
 

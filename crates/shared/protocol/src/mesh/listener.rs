@@ -87,7 +87,6 @@ async fn route_connection(
     let (input, output) = tokio::io::split(stream);
     let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
     let channel: Channel = tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??.decode()?;
-    reader.aligns_attachments = channel.traffic_class == TrafficClass::Live;
     let serving =
         serve_calls(shared.clone(), caller, public_key, channel.traffic_class, reader, FrameWriter::new(output));
     shared.spawn_connection(channel, async move {

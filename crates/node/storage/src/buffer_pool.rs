@@ -2,23 +2,17 @@
 
 use std::collections::VecDeque;
 
-use crate::DIRECT_IO_ALIGNMENT;
 use bytes::{Buf, BufMut, BytesMut};
+use cbb_platform::DIRECT_IO_ALIGNMENT;
 use rustix::mm::{Advice, madvise};
 
 const CHUNK_BYTES: usize = 16 << 20;
 
 /// Returns an empty, aligned buffer with a capacity of at least `length`.
-pub fn allocate_aligned(length: usize) -> BytesMut {
+pub(crate) fn allocate_aligned(length: usize) -> BytesMut {
     let mut buffer = BytesMut::with_capacity(length + DIRECT_IO_ALIGNMENT);
     align_start(&mut buffer);
     buffer
-}
-
-/// Returns an empty, aligned buffer for `length` bytes from this thread's pool.
-pub fn allocate_log_buffer(length: usize) -> BytesMut {
-    thread_local!(static POOL: std::cell::RefCell<BufferPool> = Default::default());
-    POOL.with_borrow_mut(|pool| pool.allocate(length))
 }
 
 fn align_start(buffer: &mut BytesMut) {
@@ -40,7 +34,7 @@ fn allocate_chunk(capacity: usize) -> BytesMut {
 /// Carves buffers out of large chunks, and reuses a chunk once all its buffers have been dropped.
 /// Fresh memory would cost a page fault per 4 KiB, which is more than the write itself.
 #[derive(Debug, Default)]
-pub struct BufferPool {
+pub(crate) struct BufferPool {
     current: BytesMut,
     retired: VecDeque<BytesMut>,
 }
