@@ -76,14 +76,15 @@ async fn create_hold(
 ) -> Result<Json<CreatedHold>, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::ManageHolds, &request.selection).await?;
     // A hold with a misspelt robot or zone would keep nothing.
-    let expired_robots: BTreeSet<String> = match principal.open_queries(&state).run_query(selection.clone()).await {
-        Ok(result) => (result.get_answer().get_summary().incomplete.iter())
-            .filter(|span| span.reason == Reason::Expired)
-            .map(|span| span.robot.clone())
-            .collect(),
-        Err(QueryError::TooLarge { .. }) => BTreeSet::new(),
-        Err(error) => return Err(error.into()),
-    };
+    let expired_robots: BTreeSet<String> =
+        match principal.open_queries(&state).run_query_in_memory(selection.clone()).await {
+            Ok(result) => (result.get_answer().get_summary().incomplete.iter())
+                .filter(|span| span.reason == Reason::Expired)
+                .map(|span| span.robot.clone())
+                .collect(),
+            Err(QueryError::TooLarge { .. }) => BTreeSet::new(),
+            Err(error) => return Err(error.into()),
+        };
     let hold = Hold {
         name: request.name.clone(),
         selection: HoldSelection {

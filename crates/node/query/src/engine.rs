@@ -125,18 +125,29 @@ impl ScopedEngine {
 
     /// Answers `selection`. Dropping the future or the result cancels the work.
     pub async fn run_query(&self, selection: Selection) -> Result<QueryResult, QueryError> {
-        self.answer_selection(&selection, false).await
+        self.answer_selection(&selection, |session| session).await
+    }
+
+    /// Like [`Self::run_query`], but at once refuses more entries than fit in memory. For a caller that can divide its window.
+    pub async fn run_query_in_memory(&self, selection: Selection) -> Result<QueryResult, QueryError> {
+        let options = Arc::new(QueryOptions { spill_bytes: 0, ..(*self.0.options).clone() });
+        self.answer_selection(&selection, |session| Session { options: options.clone(), ..session }).await
     }
 
     /// Like [`Self::run_query`], for a caller that needs only the listed events and the summary. With a type
     /// filter, the answer may lack the entries between those, so it relates fewer events.
     pub async fn list_events(&self, selection: Selection) -> Result<QueryResult, QueryError> {
-        self.answer_selection(&selection, true).await
+        self.answer_selection(&selection, |session| Session { is_listing: true, ..session }).await
     }
 
-    async fn answer_selection(&self, selection: &Selection, is_listing: bool) -> Result<QueryResult, QueryError> {
+    async fn answer_selection(
+        &self,
+        selection: &Selection,
+        configure: impl Fn(Session) -> Session,
+    ) -> Result<QueryResult, QueryError> {
+        let configure = &configure;
         let gather = |session: Session| async move {
-            let session = Session { is_listing, ..session };
+            let session = configure(session);
             (session.gather_answer(selection).await.map(|answer| (answer, ())), session)
         };
         Ok(self.run_attempts(gather).await?.0)

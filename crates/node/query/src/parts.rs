@@ -145,7 +145,7 @@ impl Engine {
                     ))
                 })?;
                 engine.stats.read_bytes.fetch_add(section.len() as u64, Ordering::Relaxed);
-                Ok(section)
+                Ok(cbb_spill::retain_bytes(section))
             }
         };
         stream::iter(requests).map(request_section).buffered(concurrency)

@@ -52,6 +52,26 @@ async fn refuses_only_what_exceeds_memory_and_spill_files_together() {
     assert_eq!(list_types(&found["events"]), ["scan"]);
 }
 
+#[tokio::test]
+async fn creates_a_hold_that_exceeds_the_memory_limit_without_evaluating_it() {
+    let (cluster, QueryRequest { selection, .. }) = start_with_events("[query]\nmemory_mib = 2").await;
+    let selection = format!("--site plant --from {} --to {}", selection.from, selection.to);
+    cluster.run(&format!("hold create claim {selection}")).await.assert_success();
+    let hold_bytes = count_read_bytes(&cluster).await;
+    assert_eq!(list_events(&run_query(&cluster, &selection).await).len(), EVENT_COUNT);
+    assert!(hold_bytes < count_read_bytes(&cluster).await / 4.0, "{hold_bytes}");
+}
+
+async fn count_read_bytes(cluster: &TestCluster) -> f64 {
+    let (token, mut byte_count) = (read_administrator_token(cluster), 0.0);
+    for address in (0..3).map(|index| get_loopback_address(cluster, index)) {
+        let (_, text) = send_request(address, cbb_api::Method::GET, "/metrics", &token, "").await;
+        let value = text.lines().find_map(|line| line.strip_prefix("cbb_query_read_bytes_total "));
+        byte_count += value.unwrap().parse::<f64>().unwrap();
+    }
+    byte_count
+}
+
 const HISTORY_SCENARIO: &str = r#"
 sites = [{ name = "depot", robots = 8, grid.robots_per_zone = 2 }]
 run = { history_s = 120, warm_up_s = 0, duration_s = 3 }
@@ -158,23 +178,14 @@ async fn answers_a_rare_type_like_the_whole_window_without_reading_most_records(
     let cluster = TestCluster::start().await;
     std::fs::write(cluster.get_path("rare.toml"), RARE_TYPE_SCENARIO).unwrap();
     cluster.run("sim rare.toml --report report.json").await.assert_success();
-    let count_read_bytes = async || {
-        let (token, mut byte_count) = (read_administrator_token(&cluster), 0.0);
-        for address in (0..3).map(|index| get_loopback_address(&cluster, index)) {
-            let (_, text) = send_request(address, cbb_api::Method::GET, "/metrics", &token, "").await;
-            let value = text.lines().find_map(|line| line.strip_prefix("cbb_query_read_bytes_total "));
-            byte_count += value.unwrap().parse::<f64>().unwrap();
-        }
-        byte_count
-    };
     let whole = run_query(&cluster, "--site depot --from 2020-01-01T00:00:00Z --to 2120-01-01T00:00:00Z").await;
     let from = list_events(&whole)[5000]["earliest"].as_str().unwrap();
     let selection = format!("--site depot --from {from} --to 2120-01-01T00:00:00Z");
-    let start_bytes = count_read_bytes().await;
+    let start_bytes = count_read_bytes(&cluster).await;
     let whole = run_query(&cluster, &selection).await;
-    let middle_bytes = count_read_bytes().await;
+    let middle_bytes = count_read_bytes(&cluster).await;
     let filtered = run_query(&cluster, &format!("{selection} --type near_miss")).await;
-    assert!(count_read_bytes().await - middle_bytes < (middle_bytes - start_bytes) * 0.5);
+    assert!(count_read_bytes(&cluster).await - middle_bytes < (middle_bytes - start_bytes) * 0.5);
 
     for field in ["covered", "incomplete", "last_poses", "findings", "order_confirmed"] {
         assert_eq!(filtered[field], whole[field], "{field}");

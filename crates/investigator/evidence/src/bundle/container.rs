@@ -52,7 +52,7 @@ impl Section {
         write_body(&mut bytes);
         let body_length = (bytes.len() - SECTION_PREFIX_BYTES) as u64;
         bytes[1..SECTION_PREFIX_BYTES].copy_from_slice(&body_length.to_le_bytes());
-        Self { digest: sha256(&[&bytes]), bytes: bytes.into() }
+        Self { digest: sha256(&[&bytes]), bytes: cbb_spill::retain_bytes(bytes.into()) }
     }
 }
 

@@ -76,7 +76,7 @@ pub(super) async fn protect_hold(
         let result = match node
             .queries
             .with_scope(cbb_evidence::SiteScope::All)
-            .run_query(Selection { from, to, ..selection.clone() })
+            .run_query_in_memory(Selection { from, to, ..selection.clone() })
             .await
         {
             Err(QueryError::TooLarge { .. }) if from.abs_diff(to) > MIN_SLICE_NS => {
