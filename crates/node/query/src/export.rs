@@ -43,8 +43,8 @@ pub struct BundleSources {
     pub is_degraded: bool,
     /// Whether the cause of `warning` can be a change of the registry or the log during the export.
     pub(crate) is_retryable: bool,
-    /// Whether every proof is cosigned and some entries still have none. The log tracks its progress by sequence
-    /// number, so it cannot say that it has yet to reach a fork's new branch.
+    /// Whether the cause can be a new fork, which the log or the registry has yet to reach. The log tracks its
+    /// progress by sequence number, so it cannot say that itself.
     pub(crate) is_log_behind: bool,
 }
 
@@ -223,7 +223,10 @@ async fn finish_export(
     answer.retain_needed_proofs(&mut proofs);
     let sources = BundleSources { proofs, exported_at: session.get_time(), ..BundleSources::default() };
     if policy.witnesses.is_empty() {
-        return Ok((answer, sources));
+        // The log can have the other branch of a fork whose finding is later than this attempt's registry.
+        let warning = answer.check_leaves(&sources.proofs).err().map(|error| error.to_string());
+        let (is_degraded, is_retryable) = (warning.is_some(), warning.is_some() && log.outage_deadline.is_none());
+        return Ok((answer, BundleSources { warning, is_degraded, is_retryable, is_log_behind: true, ..sources }));
     }
     let (now, elapsed) = (session.get_time(), started_at.elapsed());
     let is_log_unavailable = sources.proofs.checkpoints.is_empty()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cbb_control_state::{Robot, Site};
 use cbb_evidence::{Answer, Selection};
-use cbb_format::{Finding, FindingKind, NameHash};
+use cbb_format::{FindingKind, NameHash};
 use futures::future::try_join_all;
 
 use crate::QueryError;
@@ -103,7 +103,7 @@ impl Session {
         let site = self.resolve_selection(selection).await?;
         let mut loader = Loader::new(self, site, selection.clone());
         loader.scope.needs_proofs = needs_proofs;
-        let needs = self.list_window_needs(site, selection, &loader.pending_findings);
+        let needs = self.list_window_needs(site, selection);
         let entries_per_robot = MAX_ENTRIES_READ_ELSEWHERE / needs.len().max(1) as u64;
         let robot_count = needs.iter().filter(|(_, need)| matches!(need, Need::Window { .. })).count() as u64;
         let scope = Scope {
@@ -157,7 +157,7 @@ impl Session {
         Ok(loader)
     }
 
-    fn list_window_needs(&self, site: &Site, selection: &Selection, pending: &[Finding]) -> Vec<(Arc<Robot>, Need)> {
+    fn list_window_needs(&self, site: &Site, selection: &Selection) -> Vec<(Arc<Robot>, Need)> {
         let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
         let get_need = |robot: &Robot| {
             if !named_robots.is_empty() && !named_robots.contains(&robot.name) {
@@ -167,9 +167,8 @@ impl Session {
                 return Need::OutOfService;
             }
             let is_retired = robot.retired_at.is_some_and(|time| time <= selection.to);
-            let recorded = self.state.findings.iter_robot(robot.id).map(|record| &record.finding);
             let is_forked =
-                recorded.chain(pending).any(|it| (it.kind, it.robot) == (FindingKind::Fork, Some(robot.id)));
+                self.state.findings.iter_robot(robot.id).any(|record| record.finding.kind == FindingKind::Fork);
             let is_fixed = !self.state.get_fixed_locations(robot.id).is_empty();
             Need::Window { accepts_seals: robot.chains.len() == 1 && !is_forked && !is_fixed && !is_retired }
         };

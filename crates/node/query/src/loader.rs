@@ -65,7 +65,7 @@ pub(crate) struct Loader<'a> {
     pub(crate) streams: Streams,
     pub(crate) omissions: BTreeMap<RobotId, Omissions>,
     /// The findings that this node has reported and the registry does not have yet.
-    pub(crate) pending_findings: Vec<Finding>,
+    pending_findings: Vec<Finding>,
 }
 
 impl<'a> Loader<'a> {

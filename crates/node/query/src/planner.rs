@@ -131,6 +131,9 @@ impl Planner {
                 }
             }
             is_divided = false;
+            if !needs.is_empty() {
+                tracing::debug!(shard = %shard.id, robot_count = needs.len(), "repeating an index lookup");
+            }
         }
         Ok(plans)
     }
@@ -191,6 +194,7 @@ impl Planner {
             }
         }
         let calls = requests.into_iter().map(|(node, entries)| async move {
+            tracing::debug!(%node, entry_count = entries.len(), "comparing branches in a further call");
             let request = ContainsEntries(entries);
             // Without an answer, both replicas are read and everything is saved again, so a busy one is awaited.
             let answers = self.shards.call_any_node(&[node], &request).await.unwrap_or_default();

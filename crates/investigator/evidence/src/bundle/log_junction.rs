@@ -239,6 +239,13 @@ impl Answer {
             })
         });
     }
+
+    /// Fails if a leaf of `proofs` contradicts the evidence. It checks no inclusion and no signature.
+    pub fn check_leaves(&self, proofs: &LogProofs) -> Result<(), VerifyError> {
+        proofs.iter_leaves().try_for_each(|leaf| {
+            self.table.find_robot(&ChainId(leaf.chain)).map_or(Ok(()), |index| check_leaf(&self.robots[index], leaf))
+        })
+    }
 }
 
 fn has_entry_of(robot: &DecodedRobot, leaf: &RangeLeaf) -> bool {

@@ -91,6 +91,18 @@ fn presence_seals_end_with_an_earlier_seal_only_if_that_is_after_the_window() {
 }
 
 #[test]
+fn exporter_notices_leaves_of_another_branch() {
+    let read_proofs = |reaction| {
+        let file = export_witnessed(&record_incident(reaction), select_dock());
+        read_bundle(&file.into(), &create_trust_root(2), &Serial).unwrap().log_proofs
+    };
+    let answer = verify(&export_witnessed(&record_incident("brake"), select_dock()), 2).unwrap().answer;
+    answer.check_leaves(&read_proofs("brake")).unwrap();
+    let error = answer.check_leaves(&read_proofs("accelerate")).unwrap_err();
+    assert!(error.to_string().contains("logged with another hash"), "{error}");
+}
+
+#[test]
 fn survives_random_damage_that_the_recorder_signs() {
     let file = export_witnessed(&record_incident("brake"), select_dock());
     let original = read_bundle(&file.clone().into(), &create_trust_root(2), &Serial).unwrap();
