@@ -14,6 +14,9 @@ const MAX_SEAL_CANDIDATES: usize = 8;
 /// A robot with more zone intervals in the window is read in full.
 const MAX_ZONE_INTERVALS: usize = 1024;
 
+/// A hash-linked run: the sequence before which it needs no seal, and its last summary.
+type StoredRun<'a> = (u64, &'a Summary);
+
 /// The poses next to the run that spans a window.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PoseNeighbours<'a> {
@@ -77,7 +80,7 @@ impl PresencePlanner<'_> {
                 .filter(|_| is_missed && !self.needs_proof)
                 .and_then(|overlap| self.find_indexed_absence(region_index, overlap))
                 .filter(|absence| absence.is_conclusive || record.holes.is_empty());
-            let is_apart = |(_, last): &(u64, &Summary)| region.measure_zone(&last.last_zone) == Overlap::Disjoint;
+            let is_apart = |(_, last): &StoredRun<'_>| region.measure_zone(&last.last_zone) == Overlap::Disjoint;
             if record.indexed_absence.is_none() && !runs.iter().all(is_apart) {
                 continue;
             }
@@ -97,9 +100,8 @@ impl PresencePlanner<'_> {
         &self.summaries[self.narrowed.bracketed.clone()]
     }
 
-    /// Returns the holes of the window, and for each hash-linked run that is not after it, the sequence before
-    /// which it needs no seal and its last summary. Returns `None` if only entries can show what is missing.
-    fn list_stored_runs(&self) -> Option<(Vec<Hole>, Vec<(u64, &Summary)>)> {
+    /// Returns the holes of the window and the runs that are not after it, unless only entries can show what is missing.
+    fn list_stored_runs(&self) -> Option<(Vec<Hole>, Vec<StoredRun<'_>>)> {
         let Narrowed { bracketed, overlapping, is_regular, .. } = self.narrowed;
         if *is_regular {
             let mut later = self.summaries[bracketed.end - 1..].iter().take(MAX_SEAL_CANDIDATES);
@@ -125,7 +127,7 @@ impl PresencePlanner<'_> {
     fn add_seals<E>(
         &self,
         record: &mut PresenceRecord,
-        runs: &[(u64, &Summary)],
+        runs: &[StoredRun<'_>],
         read_seal: &mut impl FnMut(u64) -> Result<Seal, E>,
     ) -> Result<bool, E> {
         for (first_sequence, last) in runs.iter().rev() {

@@ -113,9 +113,9 @@ impl RobotPlan {
             // An unsealed copy of a skipped entry would be taken for another entry.
             let has_one_class = streams.iter().filter(|(other, _)| other.chain == stream.chain).count() == 1;
             let skippable = views.choose_skippable().filter(|_| stream.class == StreamClass::Sealed && has_one_class);
-            plan.skipped.extend(skippable.map(|skipped| (stream.chain, skipped.clone())));
+            plan.skipped.extend(skippable.map(|skipped| (stream.chain, skipped)));
             plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
-            plan.spans_window |= views.iter_verdicts().any(|search| search.spans_window);
+            plan.spans_window |= views.spans_window();
             plan.omissions.add_lookup(stream.chain, views);
             plan.has_subjects |= views.iter_searches().any(|search| search.has_subjects);
             plan.payload_bytes += views.iter_searches().map(|search| search.payload_bytes).max().unwrap_or(0);

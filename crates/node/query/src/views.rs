@@ -76,9 +76,10 @@ impl StreamViews {
         self.iter_lookups().filter_map(|view| view.search.as_deref())
     }
 
-    /// Returns those searches whose verdicts rest on no omitted entry.
-    pub(crate) fn iter_verdicts(&self) -> impl Iterator<Item = &StreamSearch> {
-        self.iter_searches().filter(|search| !self.in_flight.is_some_and(|it| search.needed.overlaps(it)))
+    /// Returns whether a replica holds one unbroken run from before the window to after it, without an omitted entry.
+    pub(crate) fn spans_window(&self) -> bool {
+        self.iter_searches()
+            .any(|search| search.spans_window && !self.in_flight.is_some_and(|it| search.needed.overlaps(it)))
     }
 
     fn list_holdings(&self) -> Vec<Holding<'_>> {
@@ -148,9 +149,12 @@ impl StreamViews {
     }
 
     /// Returns the most entries that one replica can skip. Each replica's choice depends on the entries that it keeps.
-    pub(crate) fn choose_skippable(&self) -> Option<&SkippedEntries> {
-        let sets = self.iter_verdicts().filter(|_| self.can_use_one_view()).map(|search| &search.skippable);
-        sets.filter(|set| !set.sequences.is_empty()).max_by_key(|set| set.sequences.get_count())
+    pub(crate) fn choose_skippable(&self) -> Option<SkippedEntries> {
+        let sets = self.iter_searches().filter(|_| self.can_use_one_view()).map(|search| &search.skippable);
+        let mut skipped = sets.max_by_key(|set| set.sequences.get_count())?.clone();
+        // The entry before those in flight ends the run.
+        self.in_flight.iter().for_each(|it| skipped.sequences.remove(SequenceRange::new(it.first - 1, it.last)));
+        (!skipped.sequences.is_empty()).then_some(skipped)
     }
 
     /// Whether a replica of the quorum lacks an entry that another found to be needed.
@@ -255,6 +259,17 @@ mod tests {
         assert_eq!(choose_presence([30, 40], Some(30), 0), (Some(31), 0));
         assert_eq!(choose_presence([30, 40], Some(30), 2 * NANOSECONDS_PER_SECOND), (Some(41), 10));
         assert_eq!(choose_presence([30, 45], Some(40), 0), (Some(46), 5));
+    }
+
+    #[test]
+    fn skips_entries_up_to_the_last_one_that_is_not_in_flight() {
+        let mut ahead = create_lookup(40);
+        ahead.search.as_mut().unwrap().skippable.sequences.insert(SequenceRange::new(20, 35));
+        let mut views = combine_lookups([create_lookup(30), ahead]);
+        views.add_spare_view(NodeId(3), create_lookup(30));
+        views.omit_entries_in_flight(0);
+        let read = views.get_needed_sequences().subtract(&views.choose_skippable().unwrap().sequences);
+        assert_eq!(read.get_ranges(), [SequenceRange::new(10, 19), SequenceRange::new(30, 30)]);
     }
 
     #[test]
