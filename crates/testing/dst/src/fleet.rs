@@ -131,7 +131,7 @@ impl SimulatedRobot {
         let has_pose = self.reporting != Reporting::Zone && (has_moved || random.random_bool(0.2));
         let point = has_pose.then(|| draw_point(self.zone_index, random));
         let subject = random.random_bool(0.01 * rare_share).then(|| random.random_range(0..robot_count));
-        let subjects = subject.map(|robot| Name::new(&format_robot_name(robot)));
+        let subjects = subject.map(|robot| Name::new(format_robot_name(robot)));
         let event_type =
             EVENT_TYPES.choose(random).filter(|_| random.random_bool(rare_share)).unwrap_or(&EVENT_TYPES[0]);
         let payload: Vec<u8> = (0..random.random_range(0..200)).map(|_| random.random_range(b'a'..=b'h')).collect();
