@@ -29,7 +29,7 @@ the ratios by about a fifth. The machine was noisy, so no single change's gain i
 
 The goal of 1.5 times is missed. The profile is flat, at about 0.2 ms per absent robot: its survey, its seals, their log proofs
 and its row in the registry section. After a restart the large export took 2,149 ms, with much of the time in small disk reads: the seal
-that ends a log leaf is not in the index. A presence statement per shard in the log would remove the per-robot work, and needs a new leaf format.
+that ends a log leaf was not in the index. [One record of presence](presence-record.md) has the later design and figures.
 
 ## Exports of backlog had the headers of absent robots
 

@@ -36,4 +36,7 @@ so the pose now ends there, unless the next pose is known and gives a line.
 Another wrong guess: that a search looks up what its matches cite. It reports them as `unchecked`, which claims nothing, so
 the audit accepts that.
 
+The audit of `explain` trusted the server's `fold.count`. It now bounds the count by the simulator's own record: at least the saved
+ancestors of the last 10 s, and at most the recorded events.
+
 The needless selections are in `docs/simulator.md`.

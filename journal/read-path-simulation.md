@@ -17,3 +17,15 @@ none reported a pose. Its P4 check did not look at the times of a span.
 | Half of the routes use one node without failover | The client's failover would otherwise hide the answers of stale and isolated nodes |
 
 The trace digest now covers the bytes and the time of every answer.
+
+## What it found
+
+Every failure was a bundle of a robot that had just forked.
+
+| Failure | Fix |
+|---|---|
+| A receipt contradicted the log (2 of the first 200 seeds) | Receipts are raised over all runs of a stream. The cause is inferred: the failure did not recur, and it has no test of its own |
+| A robot was selected without events, because its seals were kept while its finding was pending | Void presence records are replaced by entries |
+| The log had the other branch before the exporting node had the finding, so the verifier reported a rewritten history | An export without witnesses compares the leaves with its evidence, and is repeated |
+
+The simulation has no witness and no archive.

@@ -42,6 +42,17 @@ per robot: two replicas parse the summaries of about six blocks, a block on disk
 records are decoded for three matches, and each robot has its own call. Returning the matches with one replica's survey,
 and taking the brackets and outer anchors from summaries too, would remove most of that.
 
+Small records now come with the index lookup, and a search reads its candidates in batches. Six nodes ran the same fleet under
+live ingest, alternately with a release build of 0.1.0.
+
+| Server CPU, ms, three runs | 0.1.0 | Now | Ratio of medians |
+|---|---|---|---|
+| `query --type` | 1,145, 1,372, 1,110 | 461, 480, 377 | 0.40 |
+| `search` | 534, 527, 451 | 272, 262, 314 | 0.52 |
+
+The tenth is still missed. A run with 50 robots read about 24 records per robot where about 8 were expected, and the cause was not
+found. Skipping also while the searching replica has entries in flight gave no measurable gain (514 ms in one run).
+
 ## Options that were not built
 
 - **Decode only the headers of other records**, as outlines do. It still reads and transfers every record.
