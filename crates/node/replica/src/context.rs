@@ -31,7 +31,7 @@ pub(crate) struct Context {
     pub digest_secret: u64,
     pub time: TimeSource,
     pub fencing: Fencing,
-    pub live_admission: LiveAdmission,
+    pub live_admission: Arc<LiveAdmission>,
     pub quotas: Quotas,
     pub ingest: Ingest,
     pub repair: Repair,

@@ -12,7 +12,7 @@ pub struct ReplicaOptions {
     pub clock_error_bound: Duration,
     /// How long a live segment that is not urgent may wait for others to share its batch.
     pub live_batch_interval: Duration,
-    /// Live bytes that may be in progress before robots above their fair share are refused.
+    /// The most live bytes that may be in progress before robots are throttled.
     pub live_budget_bytes: usize,
     /// The other classes yield while a live segment is later than the fastest recent one by this much.
     pub tolerated_delay: Duration,

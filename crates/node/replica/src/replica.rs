@@ -56,7 +56,7 @@ impl Replica {
             node_id,
             incarnation: platform.generate_random(),
             digest_secret: control.get_state().fleet.get_digest_secret(),
-            live_admission: LiveAdmission::new(options.live_budget_bytes),
+            live_admission: LiveAdmission::new(options.live_budget_bytes).into(),
             quotas: Default::default(),
             platform,
             mesh,

@@ -90,7 +90,8 @@ pub enum Refusal {
 /// An overloaded node's limit on one robot's live segments, other than expedited ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Throttle {
-    /// The mean time between two batches, each of which the robot merges into few segments.
+    /// The mean time between two batches, each of which the robot merges into few segments. A batch also
+    /// waits for the answer to the last.
     pub interval_ms: u16,
     /// The size of a batch. A larger one must be followed by a proportionally longer time.
     pub batch_bytes: NonZeroU32,

@@ -211,7 +211,7 @@ async fn process_batch(
 ) {
     let (started_at, verdicts) = (Instant::now(), verdicts.await);
     let (mut accepted, mut records) = (Vec::with_capacity(uploads.len()), Vec::with_capacity(uploads.len()));
-    for (upload, verdict) in uploads.into_iter().zip(verdicts) {
+    for (mut upload, verdict) in uploads.into_iter().zip(verdicts) {
         match context.accept_routine_segment(verdict) {
             Ok(record) => {
                 accepted.push(upload);
@@ -219,6 +219,8 @@ async fn process_batch(
             }
             // Findings and registrations wait for the control plane, so they must not hold up the batch.
             Err(verdict) => {
+                // Nor may they keep a turn of a node that throttles.
+                upload.permits.retain(|_| class != UploadClass::Live);
                 let task_context = context.clone();
                 context.tasks.spawn(async move {
                     let context = task_context;

@@ -182,8 +182,10 @@ impl Connection {
                 released_bytes += item.released_bytes;
                 has_time |= matches!(item.message, NodeMessage::Time { .. });
             }
-            let throttle = self.live.as_ref().and_then(LiveConnection::get_throttle);
-            if std::mem::replace(&mut announced_throttle, throttle) != throttle || has_time {
+            let throttle = self.live.as_ref().and_then(|live| self.context.live_admission.get_throttle(live));
+            // A change of its values waits for the next answer.
+            if has_time || (announced_throttle != throttle && (released_bytes > 0 || announced_throttle.is_none())) {
+                announced_throttle = throttle;
                 writer.queue_frame(&NodeMessage::Throttle(throttle), None);
             }
             writer.flush().await?;
@@ -263,16 +265,19 @@ impl Connection {
         }
     }
 
-    fn create_overload_refusal(&self, live: &LiveConnection, is_expedited: bool) -> Refusal {
-        let cause = "the node is overloaded".to_owned();
-        match live.get_throttle().filter(|_| !is_expedited) {
-            // Robots that were refused together would otherwise return as a wave, with the node idle between.
-            Some(throttle) => {
-                let retry_after_ms = self.context.platform.generate_random::<u32>() % u32::from(throttle.interval_ms);
-                Refusal::Unavailable { cause, retry_after_ms }
-            }
-            None => self.context.create_unavailable_refusal(cause),
-        }
+    /// Lets `upload` wait for its turn beside the connection, whose urgent segments and time requests pass it.
+    fn queue_live_upload(&self, live: &LiveConnection, mut upload: Upload, connection_bytes: usize) {
+        let (context, length) = (self.context.clone(), upload.bytes.len());
+        let admission = context.live_admission.admit_in_turn(live, length, connection_bytes);
+        // The robot must learn of the throttle before its answer.
+        self.session.has_outbound.notify_one();
+        self.context.tasks.spawn(async move {
+            let Some(permit) = admission.await else {
+                return upload.refuse(&context, context.create_unavailable_refusal("the node is overloaded".into()));
+            };
+            upload.permits.push(permit);
+            context.ingest.pipelines.submit(UploadClass::Live, upload, false);
+        });
     }
 
     async fn submit_upload(&self, mut upload: Upload, is_expedited: bool) {
@@ -281,8 +286,8 @@ impl Connection {
         let unanswered_bytes = self.unanswered_bytes.fetch_add(cost, Ordering::Relaxed);
         let class = self.classify_upload(is_expedited);
         match &self.live {
-            Some(live) if live_admission.admit(live, cost, is_expedited, unanswered_bytes) => {}
-            Some(live) => return upload.refuse(&self.context, self.create_overload_refusal(live, is_expedited)),
+            Some(_) if live_admission.admit_at_once(cost, is_expedited) => {}
+            Some(live) => return self.queue_live_upload(live, upload, unanswered_bytes),
             None => {
                 self.is_throttled.store(true, Ordering::Relaxed);
                 let flow = get_flow(class.get_work_class(), self.site);

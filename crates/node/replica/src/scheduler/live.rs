@@ -1,30 +1,40 @@
 //! Admits live segments, so that busy sites get equal shares of a node that cannot serve them all.
+//!
+//! Past its budget the node throttles: segments wait for their turn before any work is spent on them, and a robot
+//! sends its next batch only after the answer. Most of a small segment's cost is per segment, so the longer the
+//! wait, the larger and cheaper the batches, and the node never idles. journal/overload.md has the measurements.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 use cbb_format::SiteId;
+use cbb_platform::{FairPool, Permit, WorkClass};
 use cbb_protocol::robot::Throttle;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use super::controller::LiveLimits;
-use super::get_cost;
+use super::{get_cost, get_flow};
 
-/// Less than one part in this many of the live budget is not a queue.
-const LIVE_QUEUE_DIVISOR: usize = 32;
-/// The live budget never shrinks below one part in this many.
+/// The budget never shrinks below one part in this many of its maximum.
 const MIN_BUDGET_DIVISOR: usize = 16;
-/// The part of a site's service that is remembered from one tick to the next.
-const SERVICE_DECAY: f64 = 0.95;
-/// Makes a small lead in service decide between two sites.
-const SERVICE_EXPONENT: i32 = 4;
-/// A site's larger share never raises a robot's batch above this.
-const MAX_BATCH_BYTES: u32 = 2 << 20;
-/// A larger segment takes no more of the budget than this. The pool of large frames bounds its memory.
+/// A larger segment takes no more of the budget than this. The pool of frames bounds its memory.
 const MAX_SEGMENT_COST_BYTES: usize = 128 << 10;
+/// The throttle ends after this many ticks without a wait.
+const THROTTLE_TICK_COUNT: u32 = 20;
+/// The part of a site's service that is remembered from one tick to the next, which gives about 2 s.
+const SERVICE_DECAY: f64 = 0.95;
+/// The bounds of a throttled batch. A smaller one would cost much more per event.
+const MIN_BATCH_BYTES: usize = 96 << 10;
+const MAX_BATCH_BYTES: usize = 2 << 20;
+/// The batches of all connections of one site, half of which are standbys. They must fit its memory for frames.
+const MAX_SITE_BYTES: usize = 40 << 20;
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
+/// A segment is refused behind one of its site that has waited a quarter of this.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(100);
 
 fn get_live_cost(length: usize) -> usize {
     get_cost(length).min(MAX_SEGMENT_COST_BYTES)
@@ -37,86 +47,118 @@ pub(super) struct LiveProgress {
     pub min_latency: Option<Duration>,
     pub max_latency: Duration,
     pub released_bytes: u64,
-    pub refused_bytes: u64,
 }
 
 #[derive(Default)]
 struct Site {
-    /// The recently admitted bytes.
+    /// The bytes that recently had their turn.
     service: f64,
-    /// The largest `service` of any site at the last tick.
-    max_service: f64,
+    last_wait: Duration,
     connection_count: usize,
-    limits: LiveLimits,
 }
 
-/// Counts one live connection of a site until it is dropped.
-pub(crate) struct LiveConnection(Arc<Mutex<Site>>);
-
-impl LiveConnection {
-    pub fn get_throttle(&self) -> Option<Throttle> {
-        self.0.lock().limits.throttle
+impl Site {
+    /// Returns an equal share of the site's service, so that a batch from each robot takes a second or two.
+    fn get_batch_bytes(&self) -> usize {
+        let count = self.connection_count.max(1);
+        (self.service as usize / count).clamp(MIN_BATCH_BYTES.min(MAX_SITE_BYTES / count), MAX_BATCH_BYTES)
     }
 }
 
+/// Counts one live connection of a site until it is dropped.
+pub(crate) struct LiveConnection(Option<SiteId>, Arc<Mutex<Site>>);
+
 impl Drop for LiveConnection {
     fn drop(&mut self) {
-        self.0.lock().connection_count -= 1;
+        self.1.lock().connection_count -= 1;
     }
 }
 
 pub(crate) struct LiveAdmission {
-    budget_bytes: usize,
+    max_budget_bytes: usize,
+    budget_bytes: AtomicUsize,
     admitted_bytes: AtomicUsize,
+    /// The ticks for which the throttle still lasts.
+    throttle_tick_count: AtomicU32,
+    /// The budget while the node throttles.
+    turns: FairPool,
     progress: Mutex<LiveProgress>,
     sites: Mutex<BTreeMap<Option<SiteId>, Arc<Mutex<Site>>>>,
 }
 
 impl LiveAdmission {
-    pub fn new(budget_bytes: usize) -> Self {
-        Self { budget_bytes, admitted_bytes: 0.into(), progress: Mutex::default(), sites: Mutex::default() }
-    }
-
-    pub fn add_connection(&self, site: Option<SiteId>) -> LiveConnection {
-        let site = self.sites.lock().entry(site).or_default().clone();
-        site.lock().connection_count += 1;
-        LiveConnection(site)
-    }
-
-    /// Admits a segment of a connection that has `connection_bytes` in progress. Past the budget only
-    /// connections within an equal share are admitted: those of the most served site up to one and a half
-    /// budgets, and those of others up to two. The budget follows the node's throughput, unless the segment `is_expedited`.
-    pub fn admit(
-        &self,
-        connection: &LiveConnection,
-        length: usize,
-        is_expedited: bool,
-        connection_bytes: usize,
-    ) -> bool {
-        let (total_bytes, mut budget) = (self.admitted_bytes.load(Ordering::Relaxed), self.budget_bytes);
-        let mut site = connection.0.lock();
-        if !is_expedited {
-            budget = site.limits.budget_bytes.clamp(budget / MIN_BUDGET_DIVISOR, budget);
+    pub fn new(max_budget_bytes: usize) -> Self {
+        Self {
+            max_budget_bytes,
+            budget_bytes: max_budget_bytes.into(),
+            admitted_bytes: 0.into(),
+            throttle_tick_count: 0.into(),
+            turns: FairPool::new(max_budget_bytes),
+            progress: Mutex::default(),
+            sites: Mutex::default(),
         }
-        let is_admitted = total_bytes < budget || {
-            let relative_service = (site.service / site.max_service.max(1.0)).min(1.0).powi(SERVICE_EXPONENT);
-            connection_bytes <= budget / site.connection_count
-                && (total_bytes as f64) < budget as f64 * (2.0 - relative_service / 2.0)
+    }
+
+    pub fn add_connection(&self, site_id: Option<SiteId>) -> LiveConnection {
+        let site = self.sites.lock().entry(site_id).or_default().clone();
+        site.lock().connection_count += 1;
+        LiveConnection(site_id, site)
+    }
+
+    pub(super) fn is_throttling(&self) -> bool {
+        self.throttle_tick_count.load(Relaxed) > 0
+    }
+
+    pub(super) fn extend_throttle(&self) {
+        self.throttle_tick_count.store(THROTTLE_TICK_COUNT, Relaxed);
+    }
+
+    /// Returns the limit of `connection`. Its interval paces the robots that do not wait for their answers.
+    pub fn get_throttle(&self, connection: &LiveConnection) -> Option<Throttle> {
+        let site = self.is_throttling().then(|| connection.1.lock())?;
+        let interval_ms = (site.last_wait / 2).max(MIN_INTERVAL).as_millis() as u16;
+        Some(Throttle { interval_ms, batch_bytes: NonZeroU32::new(site.get_batch_bytes() as u32)? })
+    }
+
+    /// Admits a segment that need not wait. An expedited one may use the largest budget, and passes the queue.
+    pub fn admit_at_once(&self, length: usize, is_expedited: bool) -> bool {
+        let is_admitted = match is_expedited {
+            true => self.get_admitted_bytes() < 2 * self.max_budget_bytes,
+            false => !self.is_throttling() && self.get_admitted_bytes() < self.budget_bytes.load(Relaxed),
         };
         if is_admitted {
-            site.service += get_cost(length) as f64;
-            self.admitted_bytes.fetch_add(get_live_cost(length), Ordering::Relaxed);
-        } else {
-            self.progress.lock().refused_bytes += get_live_cost(length) as u64;
+            self.admitted_bytes.fetch_add(get_live_cost(length), Relaxed);
+        } else if !self.is_throttling() {
+            self.extend_throttle();
         }
         is_admitted
+    }
+
+    /// Admits a segment in its site's turn, unless its connection, which has `connection_bytes` in progress,
+    /// ignores the throttle, or the wait is too long.
+    pub fn admit_in_turn(
+        self: &Arc<Self>,
+        connection: &LiveConnection,
+        length: usize,
+        connection_bytes: usize,
+    ) -> impl Future<Output = Option<Permit>> + use<> {
+        let (admission, site, start) = (self.clone(), connection.1.clone(), Instant::now());
+        let (flow, cost) = (get_flow(WorkClass::Live, connection.0), get_live_cost(length));
+        async move {
+            (connection_bytes <= 2 * site.lock().get_batch_bytes()).then_some(())?;
+            let permit = admission.turns.acquire_within(flow, cost, QUEUE_TIMEOUT).await?;
+            admission.admitted_bytes.fetch_add(cost, Relaxed);
+            let mut site = site.lock();
+            (site.service, site.last_wait) = (site.service + length as f64, start.elapsed());
+            Some(permit)
+        }
     }
 
     /// Releases answered segments of these `lengths`, the first of which took `latency`.
     pub fn release(&self, lengths: impl Iterator<Item = usize>, latency: Duration) {
         let cost = lengths.map(get_live_cost).sum();
-        self.admitted_bytes.fetch_sub(cost, Ordering::Relaxed);
-        let LiveProgress { min_latency, max_latency, released_bytes, .. } = &mut *self.progress.lock();
+        self.admitted_bytes.fetch_sub(cost, Relaxed);
+        let LiveProgress { min_latency, max_latency, released_bytes } = &mut *self.progress.lock();
         *min_latency = Some(min_latency.map_or(latency, |other| other.min(latency)));
         *max_latency = latency.max(*max_latency);
         *released_bytes += cost as u64;
@@ -128,93 +170,69 @@ impl LiveAdmission {
     }
 
     pub(super) fn get_admitted_bytes(&self) -> usize {
-        self.admitted_bytes.load(Ordering::Relaxed)
+        self.admitted_bytes.load(Relaxed)
     }
 
     pub(super) fn has_queue(&self) -> bool {
-        self.get_admitted_bytes() >= self.budget_bytes / LIVE_QUEUE_DIVISOR
+        self.turns.has_waiter()
     }
 
-    /// Applies `limits` to the site with the most connections, and gives every other site the same total
-    /// rate. Call it once per tick.
-    pub(super) fn apply_limits(&self, limits: LiveLimits) {
-        let sites = self.sites.lock();
-        let max_service = sites.values().map(|site| site.lock().service).fold(0.0, f64::max);
-        let max_count = sites.values().map(|site| site.lock().connection_count).max().unwrap_or(0);
-        for mut site in sites.values().map(|site| site.lock()) {
-            let scale = max_count as f64 / site.connection_count.max(1) as f64;
-            (site.service, site.max_service) = (site.service * SERVICE_DECAY, max_service);
-            site.limits = limits;
-            if let Some(Throttle { batch_bytes, .. }) = &mut site.limits.throttle {
-                let scaled_bytes = ((f64::from(batch_bytes.get()) * scale) as u32).min(MAX_BATCH_BYTES);
-                *batch_bytes = NonZeroU32::new(scaled_bytes).unwrap_or(*batch_bytes);
-            }
+    /// Sets the budget, and ages the throttle. Call it once per tick.
+    pub(super) fn set_budget(&self, budget_bytes: usize) {
+        let budget_bytes = budget_bytes.clamp(self.max_budget_bytes / MIN_BUDGET_DIVISOR, self.max_budget_bytes);
+        self.budget_bytes.store(budget_bytes, Relaxed);
+        self.turns.set_capacity(budget_bytes, usize::MAX);
+        self.sites.lock().values().for_each(|site| site.lock().service *= SERVICE_DECAY);
+        let _ = self.throttle_tick_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+        if self.has_queue() {
+            self.extend_throttle();
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::VecDeque;
+    use futures::FutureExt;
+    use tokio::time::sleep;
 
     use super::*;
 
-    const LIMITS: LiveLimits = LiveLimits {
-        throttle: Some(Throttle { interval_ms: 1000, batch_bytes: NonZeroU32::new(100_000).unwrap() }),
-        budget_bytes: 2 << 20,
-    };
-
-    fn add_connections(admission: &LiveAdmission, site: u32, count: usize) -> Vec<LiveConnection> {
-        (0..count).map(|_| admission.add_connection(Some(SiteId(site)))).collect()
-    }
-
-    #[test]
-    fn refuses_connections_above_their_share_before_the_others() {
-        let admission = LiveAdmission::new(100_000);
-        let connection = &add_connections(&admission, 1, 10)[0];
-        admission.apply_limits(LIMITS);
-        assert!(admission.admit(connection, 100_000, false, 0));
-        assert!(!admission.admit(connection, 3000, false, 100_000));
-        assert!(admission.admit(connection, 100_000, false, 10_000));
-        assert!(!admission.admit(connection, 3000, true, 0));
-        admission.release([100_000].into_iter(), Duration::ZERO);
-        assert!(admission.admit(connection, 3000, false, 0));
-    }
-
-    #[test]
-    fn admits_expedited_segments_beyond_the_budget_of_an_overloaded_node() {
-        let admission = LiveAdmission::new(32 << 20);
+    #[tokio::test]
+    async fn throttles_from_an_overflow_until_nothing_waits_and_admits_expedited_segments_meanwhile() {
+        let admission = Arc::new(LiveAdmission::new(32 << 20));
         let connection = &admission.add_connection(None);
-        admission.apply_limits(LIMITS);
-        assert_eq!((0..100).filter(|_| admission.admit(connection, 1 << 20, false, 0)).count(), 24);
-        assert_eq!([false, true].map(|is_expedited| admission.admit(connection, 3000, is_expedited, 0)), [false, true]);
+        admission.set_budget(2 << 20);
+        assert_eq!(admission.get_throttle(connection), None);
+        assert_eq!((0..100).filter(|_| admission.admit_at_once(1 << 20, false)).count(), 16);
+        assert!(admission.get_throttle(connection).is_some() && admission.admit_at_once(3000, true));
+        let admit = |connection_bytes| admission.admit_in_turn(connection, 3000, connection_bytes).now_or_never();
+        assert_eq!([0, 1 << 20].map(|bytes| admit(bytes).unwrap().is_some()), [true, false]);
+        (0..THROTTLE_TICK_COUNT).for_each(|_| admission.set_budget(0));
+        assert_eq!(admission.get_throttle(connection), None);
     }
 
-    #[test]
-    fn throttles_every_site_to_the_same_total_rate() {
-        let admission = LiveAdmission::new(32 << 20);
-        let sites = [add_connections(&admission, 1, 100), add_connections(&admission, 2, 10)];
-        admission.apply_limits(LIMITS);
-        assert_eq!(sites.map(|site| site[0].get_throttle().unwrap().batch_bytes.get()), [100_000, 1_000_000]);
-    }
-
-    #[test]
-    fn serves_busy_sites_equally_and_a_quiet_one_completely() {
-        const SEGMENT_BYTES: usize = 20_000;
-        let admission = LiveAdmission::new(32 << 20);
-        let connections = [1, 2, 3].map(|site| admission.add_connection(Some(SiteId(site))));
-        let (mut queue, mut served_counts) = (VecDeque::new(), [0_usize; 3]);
-        // Each step offers 20, 5 and 1 segments, and the node saves 7.
-        for step in 0..10_000 {
-            if step % 10 == 0 {
-                admission.apply_limits(LIMITS);
+    #[tokio::test(start_paused = true)]
+    async fn serves_busy_sites_equally_and_a_quiet_one_without_delay() {
+        let (admission, served_bytes) = (Arc::new(LiveAdmission::new(2 << 20)), Mutex::new([0_usize; 3]));
+        let run_robot = async |site: usize| {
+            let connection = admission.add_connection(Some(SiteId(site as u32)));
+            loop {
+                let length = [connection.1.lock().get_batch_bytes(), 10_000][site / 2];
+                let _permit = admission.admit_in_turn(&connection, length, 0).await.unwrap();
+                sleep(Duration::from_millis(200)).await;
+                served_bytes.lock()[site] += length;
             }
-            let offers = [[0; 20].as_slice(), &[1; 5], &[2]].concat().into_iter();
-            queue.extend(offers.filter(|&site| admission.admit(&connections[site], SEGMENT_BYTES, false, 0)));
-            queue.drain(..7).for_each(|site| served_counts[site] += 1);
-            admission.release([SEGMENT_BYTES; 7].into_iter(), Duration::ZERO);
-        }
-        let [large, small, quiet] = served_counts;
-        assert!(large.abs_diff(small) < large / 10 && quiet > 9900, "{served_counts:?}");
+        };
+        let robots =
+            futures::future::join_all([[0; 400].as_slice(), &[1; 80], &[2]].concat().into_iter().map(run_robot));
+        let ticks = async {
+            for _ in 0..600 {
+                sleep(Duration::from_millis(100)).await;
+                admission.set_budget(2 << 20);
+            }
+        };
+        tokio::select! { biased; () = ticks => {}, _ = robots => {} }
+        let [large, small, quiet] = *served_bytes.lock();
+        assert!(large.abs_diff(small) < large / 10 && quiet > 2_800_000, "{large}, {small} and {quiet} bytes");
     }
 }

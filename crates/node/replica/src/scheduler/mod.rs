@@ -1,7 +1,6 @@
-//! Admits or refuses live segments at once, and measures their delay.
+//! Admits live segments, and measures their delay.
 //!
-//! That delay shrinks the other classes in the platform's [`Scheduler`](cbb_platform::Scheduler), and then
-//! throttles the robots.
+//! That delay shrinks the other classes in the platform's [`Scheduler`](cbb_platform::Scheduler).
 
 mod controller;
 mod live;

@@ -27,6 +27,9 @@ const COALESCING_TIME: Duration = Duration::from_millis(50);
 const MAX_ANCHOR_DELAY: Duration = Duration::from_secs(1);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(75);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// The hedge delay of a throttled link's segments, and the least of its time requests.
+const THROTTLED_HEDGE_DELAY: Duration = Duration::from_secs(30);
+const MIN_THROTTLED_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// After a hedge, the lane returns to a more preferred replica no sooner than this.
 const RETURN_DELAY: Duration = Duration::from_secs(10);
 /// A connection is half-open if the node owes an answer and sends nothing for this long, plus
@@ -205,15 +208,18 @@ impl LiveLane {
     }
 
     fn is_late(&self, link: &Link, deadline: &mut Deadline) -> bool {
-        let oldest = match link.unanswered.front() {
-            Some(segment) => {
-                Some(segment.sent_at + Duration::from_secs_f64(segment.byte_count as f64 / HEDGE_TRANSFER_RATE))
+        let segment_time = (link.unanswered.front())
+            .map(|segment| segment.sent_at + Duration::from_secs_f64(segment.byte_count as f64 / HEDGE_TRANSFER_RATE));
+        let (request_time, delay) = (link.time_request.map(|(_, sent_at)| sent_at), self.latency.get_hedge_delay());
+        let mut is_overdue = |time: Option<Instant>, delay| time.is_some_and(|time| deadline.is_due(time + delay));
+        match link.throttle {
+            None => is_overdue(segment_time.or(request_time), delay),
+            // Segments wait in the node's queue, and a hedge would add to the cluster's load. Time requests do not wait.
+            Some(_) => {
+                is_overdue(segment_time, THROTTLED_HEDGE_DELAY)
+                    || is_overdue(request_time, delay.max(MIN_THROTTLED_HEDGE_DELAY))
             }
-            None => link.time_request.map(|(_, sent_at)| sent_at),
-        };
-        // A hedge would add to the load of a cluster that throttles.
-        let hedge_delay = self.latency.get_hedge_delay().max(link.get_throttle_interval().min(MAX_HEDGE_DELAY));
-        oldest.is_some_and(|oldest| deadline.is_due(oldest + hedge_delay))
+        }
     }
 
     fn is_unreachable(&self, link: &Link, deadline: &mut Deadline) -> bool {
@@ -283,10 +289,14 @@ impl LiveLane {
         };
         let batch_at = primary.last_batch.0 + primary.get_throttle_interval().mul_f64(primary.last_batch.1);
         let batch_bytes = primary.throttle.map_or(MAX_UNANSWERED_BYTES, |throttle| throttle.batch_bytes.get() as usize);
-        let (allowed_bytes, mut sent_bytes) = (if deadline.is_due(batch_at) { batch_bytes } else { 0 }, 0);
+        // A throttled batch waits for the answer to the last, so it grows with the node's queue.
+        let is_answered = primary.throttle.is_none() || primary.unanswered.is_empty();
+        let (allowed_bytes, mut sent_bytes) =
+            (if is_answered && deadline.is_due(batch_at) { batch_bytes } else { 0 }, 0);
         while deadline.is_due(self.shared.pacer.lock().get_live_send_time())
             && primary.get_unanswered_bytes() < MAX_UNANSWERED_BYTES
-            && primary.unanswered.front().is_none_or(|oldest| now < oldest.sent_at + MAX_UNANSWERED_AGE)
+            && (primary.throttle.is_some()
+                || primary.unanswered.front().is_none_or(|oldest| now < oldest.sent_at + MAX_UNANSWERED_AGE))
         {
             let is_allowed = deadline.is_due(primary.retry_at) && sent_bytes < allowed_bytes;
             let batch = match &mut self.shared.uplink.lock().index.live_queue {
@@ -340,7 +350,8 @@ impl LiveLane {
             let transfer_seconds = oldest.map_or(0.0, |segment| segment.byte_count as f64 / MIN_TRANSFER_RATE);
             let allowance = hedge_delay * 4 + Duration::from_secs_f64(transfer_seconds);
             let silence_end = link.silent_since.map(|since| since + SILENCE_TIMEOUT);
-            let answer_end = oldest.map(|segment| segment.sent_at.max(link.answered_at) + ANSWER_TIMEOUT);
+            let timeout = ANSWER_TIMEOUT + link.throttle.map_or(Duration::ZERO, |_| THROTTLED_HEDGE_DELAY);
+            let answer_end = oldest.map(|segment| segment.sent_at.max(link.answered_at) + timeout);
             silence_end.into_iter().chain(answer_end).min().map(|end| end + allowance)
         };
         let slot = (0..2).find(|&slot| {

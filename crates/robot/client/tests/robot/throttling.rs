@@ -59,3 +59,15 @@ async fn buffers_what_exceeds_the_throttle_and_then_sends_it_as_large_backlog_se
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
     cluster.lock_store().verify_chain(machine.chain);
 }
+
+#[tokio::test(start_paused = true)]
+async fn sends_only_urgent_events_before_the_answer_to_a_batch() {
+    let (cluster, machine, robot) = start_throttled_robot(1 << 20).await;
+    cluster.lock_store().answer = crate::fake_cluster::Answer::Nothing;
+    let earlier_count = list_segment_lengths(&cluster, Lane::Live).len();
+    record_for(&robot, 7 * SECOND).await;
+    assert_eq!(list_segment_lengths(&cluster, Lane::Live).len(), earlier_count + 1);
+    let urgent = robot.record(&Event { urgent: true, ..create_event(b"impact") }).unwrap();
+    sleep(Duration::from_millis(5)).await;
+    assert!(cluster.lock_store().entries.contains_key(&(machine.chain, urgent.sequence)));
+}
