@@ -1,7 +1,7 @@
 # The scheduler
 
 No query load may push the live p99 over 250 ms, and goodput at three times the capacity must stay above 90% of its best.
-Neither target is met yet; the stalls of tens of seconds and the collapse are gone. `overload.md` has the throttle's design.
+`overload.md` has the throttle's design. The sections are in the order of the work, and the last ones describe today's scheduler.
 
 All figures are from one quiet 8-core machine that also ran the simulator, in the `fast` profile, **one run a row**. The third
 row of each table also includes the changes to the live path that landed meanwhile, so it does not isolate a gain.
@@ -54,11 +54,67 @@ The listener stopped accepting at 4,096 unfinished handshakes. A limit per addre
 It now always accepts, and closes the oldest handshake of the address that has the most. Beside 4,200 idle sockets to each
 node, a robot saves an event in 0.13 s.
 
+The HTTP listener refused an address's 513th connection, idle or not. It now shares that table, and a connection is idle unless
+a request is in progress.
+
+## The stall after a fault
+
+The guess had been transfers on Raft's runtime. `/proc/*/task/*/schedstat`, summed by thread name every 5 s, said otherwise: on the
+three nodes of the affected shards the *live* thread rose from 10% to 45% of a core, at an unchanged rate of events, and did so
+before the emptied node returned. Only a query's read repair writes through that lane. From the code: replicas that are ingesting
+always differ a little, so a query asks one to compare a hash, and gave that 500 ms. Past it, the replicas counted as different
+branches, and the query read the window from both and saved it again. That made the next comparison later still. It is now
+awaited like any other read. No counter confirmed this step alone; the second row below has the limit of the next section too.
+
+| Six one-core nodes, three exports a second | Live p99; worst | Query p50; p99 | Given up |
+|---|---|---|---|
+| Before, seed 4 | 7,340; 13,599 ms | 46; 94 s | 113 of 249 |
+| After, seed 4 | 143; 277 ms | 19; 46 s | 0 |
+| With streamed sections and refusal by user, seed 6 | 147; 424 ms | 23; 53 s | 28 |
+
+A query's time includes up to 30 s of its client's retries. In the second row bodies took 13 to 18 s, because nodes admitted plans
+faster than replicas sent their parts. A replica now refuses a user's index lookups while that user's reads queue, and bodies
+took 1 to 4 s; the time moved to the retries and the other phases.
+
+A second inversion was found by reading: a live batch with a hedged duplicate waited for the comparison of that duplicate, in
+pools that pause for the sake of live batches. Such jobs now inherit the live class.
+
+## One limit for the disks and the network
+
+The store paused its bulk writers for at most three quarters of the time, and knew nothing of links, queries or repair. A queue at any
+bottleneck is at most the bytes in flight, so one window over all of them, steered by the live delay, needs no model of the device.
+`servers.disk_mb_s` and `servers.link_mbit_s` were added to test that. The load is `peak.toml --scale 0.05` with a third of the backlog.
+
+| Controller | Disk of 120 MB/s: live p99; query p99; drain | Link of 500 Mbit/s |
+|---|---|---|
+| None: both the store's throttle and the window off. A build ran beside it | 1,819 ms; 3,969 ms; 14 s | 360 ms; 4,428 ms; 18 s |
+| Minus a fifth or plus a sixteenth per tick, from 8 MiB; 32 reads at any limit. Both runs at once | 299 ms; 1,442 ms; 26 s | 266 ms; 1,168 ms; 27 s |
+| Steps in proportion to the delay, from 4 MiB; a read counts as 512 KiB | 211 ms; 1,089 ms; 27 s, beside another run | 156 ms; 398 ms; 30 s |
+| The same, with the streamed read path and the store's paced rewrite | 156 ms; 671 ms; 19 s | Not run |
+
+The store's throttle alone was not run on these models. With the first controller the spikes came once a second, with each
+investigation's 32 reads of about 1 MB. The price is the drain: a queue that is short is sometimes empty. On an uncapped disk
+`peak.toml --scale 0.05` gave 382,000 events per core-second and a p99 of 178 ms before, and 416,000 and 162 ms with the first
+controller; that gain is within the machine's drift. With one node killed for 4 s of the storm, the p99 was 152 ms and the worst 235.
+
+When the CPU was the bottleneck, the window fell to 512 KiB and stayed there, since threads of a low weight hold their bytes for long,
+and a backlog drained at 58,000 events/s. So it keeps 4 MiB while the live event loop lags.
+
+## The mechanisms
+
+| Before | Now |
+|---|---|
+| Backlog budget; prioritized budget; repair transfers; a replica's read slots; the store's bulk throttle; none for the archive's reads | `Scheduler::transfers` |
+| Memory for large live frames, prioritized frames and backlog frames | `Scheduler::frames` |
+| Backlog turns; running queries | `Scheduler::uploaders` and `queries` |
+| The store's read permits | Deleted: the pool of reads has as many threads |
+| The live budget with its own rule for sites; the throttle's controller | A `FairPool` by site, in `overload.md` |
+| Query memory | Deleted with slices; see [query-memory.md](query-memory.md) |
+
 ## What remains
 
-- The first 5 s of an overload are lost mostly to refused batches, which a robot sends again to its standby at once.
-- The async worker carries the transfers of queries and repair at full weight, because Raft shares it. It is the likely
-  cause of the remaining 2.4 s, but no profile has confirmed that.
-- The store's pending limits and bulk throttle, the query memory and a replica's read slots are still separate. The scheduler
-  is 150 lines longer than the three modules that it replaced.
-- Equal shares of live capacity between sites are tested on a model of the queue, and were not measured on a cluster.
+- The store's limits on unsynced bytes, a peer connection's limit on unanswered bytes, and the limits on open queries and parts are
+  still separate. They bound memory and refuse at once, and no delay should change them. The scrubber keeps its fixed rate.
+- Stitching and the log have their own threads, but their reads share the pool of all reads.
+- A disk that stalls whatever its load, as a host with other tenants can, still costs the p99, and now also slows the drain.
+- Robots of one site get equal turns. Serving the largest backlog first would shorten a storm's tail.
