@@ -14,7 +14,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A node admits what it saves in this time. A much longer queue outlasts the timeouts of robots and
 /// replicas, which wastes all the work on it.
 const BUDGET_DELAY: Duration = Duration::from_millis(300);
-/// The node throttles when frames wait this long in their sockets, where no budget counts them.
+/// A node that lacks CPU throttles when frames wait this long in their sockets, where no budget counts them.
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(200);
 /// The lowest latency is remembered for one to two times this many ticks.
 const BASE_PERIOD_TICK_COUNT: u64 = 100;
@@ -102,7 +102,7 @@ async fn run_controller(context: Arc<Context>) {
         platform.executor.adapt_limits(congestion.must_queries_yield);
         platform.scheduler.adapt_limits(congestion);
         live_admission.set_budget(budget_bytes);
-        if sample.event_loop_lag > MAX_EVENT_LOOP_LAG && live.released_bytes > 0 {
+        if sample.event_loop_lag > MAX_EVENT_LOOP_LAG && congestion.lacks_cpu {
             live_admission.extend_throttle();
         }
         match (std::mem::replace(&mut was_throttling, live_admission.is_throttling()), was_throttling) {
