@@ -1,6 +1,6 @@
 # Overload
 
-At three times the cluster's capacity, goodput must stay above 90% of its peak. `scheduler.md` has the later changes. `docs/performance.md` has the current figures.
+At three times the cluster's capacity, goodput must stay above 90% of its peak. `scheduler.md` has the changes to the second design. `docs/performance.md` has the current figures.
 
 ## First design: shed robots to the backlog lane (the parent of `e7c1a49`)
 
@@ -55,14 +55,45 @@ The last row has two changes, which were not timed apart:
   backlog causes on a capped uplink, where they would break the 500 ms target.
 - **A fixed limit on backlog connections** would halve the drain of 800 robots that each have a slow link of their own.
 
-## Guards against throttling for the wrong reason
+## Third design: queue by site, and let the answers clock the robots
 
-The delay is measured above the lowest latency of the last 10 to 20 s, so a disk that stays slow stops counting. It must last
-five ticks, so one stall does not start it. And it is ignored while backlog is most of the load: otherwise a storm would
-throttle the live traffic that has precedence over it.
+The second design's trace showed two losses. It refused three to thirty times the bytes that it saved in the first seconds. Then
+its interval overshot to 3 s, and the node had no queue for 15 s while fast robots fell behind. Sites got shares in proportion to
+their size, and not equal ones.
+
+Now a segment waits for its site's turn in a `FairPool`, before any work is spent on it, and a throttled robot sends its next batch after
+the answer to the last. The wait sets the batch's size, so there is no interval to control, and a needless throttle costs nothing.
+That deleted the controller's interval, its rules for starting, and the sites' service exponent.
+
+`overload.toml` on an 8-core machine that also ran the simulator, with the overload cut to 25 s except in the first three rows and
+the last. One run a row; that machine's speed drifts by 30%.
+
+| Design | Offered | Goodput per 5 s, in thousands | Largest sites | Urgent p99 |
+|---|---|---|---|---|
+| Second | 294,000 | 141, 205, 243, 276, 250, 295, 298 | | 1.5 s |
+| Second | 294,000 | 130, 242, 280, 314, 255, 240, 224 | | 1.8 s |
+| Third, with batches of 24 KiB and a hedge after 8 s; beside another run | 294,000 | 156, 181, 350, 214, 287, 273, 240 | 34, 30, 28, 25 | 21 s |
+| Third, with 96 KiB and 30 s (chosen) | 294,000 | 114, 173, 237, 243, 225 | 20, 19, 20, 19, 19, 18, 18, 18 | 0.9 s |
+| Third, refusing a robot's second segment for the first 1.5 s | 294,000 | 44, 118, 180, 233, 372 | 33, 28, 25, 22 | 30 s |
+| Second, at the same time as that row, each on four cores | 294,000 | 50, 199, 156, 172, 298 | 30, 26, 23, 20 | 29 s |
+| Second; a build ran beside it | 590,000 | 9, 78, 129, 106, 60 | 14, 12, 10, 9 | 81 s |
+| Third, as chosen | 590,000 | 128, 236, 332, 323, 280 | 24, 25, 25, 26, 24, 25, 24 | 39 s |
+| Third, with 24 KiB and 8 s; from the progress lines | 590,000 | 158, 197, 184, 178, 132, 110 | | |
+
+So the third design gives equal shares with less code. These runs show no gain in goodput at the lower load, and only an unfair
+comparison at the higher.
+
+- **Small batches decayed.** Under equal shares a robot of the largest site waits over 10 s. It then hedged and reconnected, and a
+  link that had not yet heard of the throttle turned its whole queue into backlog.
+- **Refusing small segments at the start** was meant to have them merged. A refusal sends a robot to its standby, and the run was worse.
+  It is in the parent of the commit that added this section.
+- At the higher load urgent events were slow. The suspected cause is the site's memory for frames, behind which they wait, so a site's
+  batches were then limited to 28 MiB in place of 40. That change was not measured alone.
 
 ## What remains
 
-- No overload was run for longer than 35 s. After about three minutes a typical robot reaches 4 MiB, and from then on
+- The first 10 s miss 90% of the best slice. Small segments that were sent before the throttle are still saved one by one, and in a
+  profile of those seconds a fifth of the core was the kernel's first touch of fresh pages.
+- No overload was run for ten minutes. After about three minutes a typical robot reaches 4 MiB, and from then on
   backlog connections and holes return, at one hole per 4 MiB and one per urgent event or zone change.
-- Deferred work has a low scheduling weight, so stitching and the log fall behind until the overload ends.
+- A robot of 0.1.0 does not wait for its answers, and hedges after 3 s. An overload with such robots was not measured.

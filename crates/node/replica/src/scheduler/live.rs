@@ -25,8 +25,6 @@ const MIN_BUDGET_DIVISOR: usize = 16;
 const MAX_SEGMENT_COST_BYTES: usize = 128 << 10;
 /// The throttle ends after this many ticks without a wait.
 const THROTTLE_TICK_COUNT: u32 = 20;
-/// For this long, robots may not have heard of a throttle. They merge a refused segment, which then costs much less.
-const THROTTLE_ONSET: Duration = Duration::from_millis(1500);
 /// The part of a site's service that is remembered from one tick to the next, which gives about 2 s.
 const SERVICE_DECAY: f64 = 0.95;
 /// The bounds of a throttled batch. A smaller one would cost much more per event.
@@ -82,7 +80,6 @@ pub(crate) struct LiveAdmission {
     admitted_bytes: AtomicUsize,
     /// The ticks for which the throttle still lasts.
     throttle_tick_count: AtomicU32,
-    throttled_at: Mutex<Instant>,
     /// The budget while the node throttles.
     turns: FairPool,
     progress: Mutex<LiveProgress>,
@@ -96,7 +93,6 @@ impl LiveAdmission {
             budget_bytes: max_budget_bytes.into(),
             admitted_bytes: 0.into(),
             throttle_tick_count: 0.into(),
-            throttled_at: Instant::now().into(),
             turns: FairPool::new(max_budget_bytes),
             progress: Mutex::default(),
             sites: Mutex::default(),
@@ -114,9 +110,7 @@ impl LiveAdmission {
     }
 
     pub(super) fn extend_throttle(&self) {
-        if self.throttle_tick_count.swap(THROTTLE_TICK_COUNT, Relaxed) == 0 {
-            *self.throttled_at.lock() = Instant::now();
-        }
+        self.throttle_tick_count.store(THROTTLE_TICK_COUNT, Relaxed);
     }
 
     /// Returns the limit of `connection`. Its interval paces the robots that do not wait for their answers.
@@ -150,10 +144,8 @@ impl LiveAdmission {
     ) -> impl Future<Output = Option<Permit>> + use<> {
         let (admission, site, start) = (self.clone(), connection.1.clone(), Instant::now());
         let (flow, cost) = (get_flow(WorkClass::Live, connection.0), get_live_cost(length));
-        let is_onset = self.throttled_at.lock().elapsed() < THROTTLE_ONSET;
-        let max_bytes = if is_onset { 0 } else { 2 * site.lock().get_batch_bytes() };
         async move {
-            (connection_bytes <= max_bytes).then_some(())?;
+            (connection_bytes <= 2 * site.lock().get_batch_bytes()).then_some(())?;
             let permit = admission.turns.acquire_within(flow, cost, QUEUE_TIMEOUT).await?;
             admission.admitted_bytes.fetch_add(cost, Relaxed);
             let mut site = site.lock();
