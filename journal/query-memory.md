@@ -37,6 +37,9 @@ and the client share an 8-core virtual machine, with a `fast` build. Each row is
 | `cbb query --format parquet`, in the client | 62 s | 1,398 MiB | 3,326 MiB | 5.0 GB |
 | `cbb verify` of the 705 MiB bundle | 60 s | 1,197 MiB | 2,242 MiB | 4.0 GB |
 
+Six one-core nodes under three site-wide or zone exports a second, with faults, refused none of 249 for memory, where the release had refused 41. They
+still refused 15 for overload. The largest node peaked at 1.5 GB.
+
 ## What failed
 
 - **The resident size is not the limit.** A thread unmaps the files' pages every 50 ms, and eight cores map 1 to 2 GiB again in that

@@ -43,6 +43,19 @@ remains, and the hash prefixes 0.7 MB. Sending the wall time as an offset was no
 bundler would put Node into `cargo install`. The binary instead links the modules when it starts, which takes 60 lines because
 Prettier fixes their layout. The sources still run unlinked.
 
+### On a quiet machine
+
+Three nodes and Chromium on one 8-core virtual machine, with `fast` builds, alternating, and five loads per round:
+
+| | First picture, median (worst) in ms | Timeline |
+|---|---|---|
+| Before | 1,199 (1,334), 1,092 (1,257), 1,222 (1,257) | 3.4 MB |
+| After | 997 (1,059), 945 (977), 981 (1,002) | 2.4 MB |
+
+The medians meet 1 s with no margin. Dividing nanoseconds by a million had filled the low bits of both times with noise, so they are now rounded to
+a power of two, which saves 1 MB or 80 ms. Columns are decoded while later ones arrive, and the first `Intl.DateTimeFormat` is created while the node works.
+In a profile those two had taken 30 to 60 ms and 20 to 40 ms after the last byte. The three changes were not timed apart.
+
 ## Encoding
 
 The guess was that encoding would be negligible beside gathering the answer. For 1.8 million events it took
@@ -74,7 +87,7 @@ An answer of 1.8 million events takes between 768 and 1,024 MiB on the node, so 
 of `query.memory_mib` was 768. The default is now 1,024, of which concurrent queries are admitted to two thirds.
 The node's check of that answer's proof then took it to 2.4 GB, above its 2 GiB target, because the bundle and the
 verifier's own answer came on top. A check now reserves twice the answer's memory, and is refused if that does not
-fit. Dropping the compressed payloads of a timeline's answer was not tried.
+fit. Dropping the compressed payloads of a timeline's answer was not tried. Both refusals ended when answers began to [spill](query-memory.md).
 
 ## Where an event is drawn
 

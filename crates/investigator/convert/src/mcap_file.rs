@@ -29,9 +29,11 @@ pub struct Encoder<const IS_ROS2: bool> {
     /// One element per listed event.
     log_times: SpillVec<u64>,
     /// The schema entries by chain, described event type and sequence number.
-    schemas: HashMap<ChainId, HashMap<String, BTreeMap<u64, Option<Arc<SchemaEntry>>>>>,
+    schemas: HashMap<ChainId, HashMap<String, SchemaVersions>>,
     has_several_robots: bool,
 }
+
+type SchemaVersions = BTreeMap<u64, Option<Arc<SchemaEntry>>>;
 
 /// A recorded schema in the form that the file has.
 struct SchemaEntry {
