@@ -128,5 +128,7 @@ after the lookup and one read of metadata, which matters where a link bounds the
 ### Every cause by default?
 
 `--all-context` is the other side, built on the same path. With 10% citing events it took 447 ms and 1.6 core-seconds against 146 ms and 0.48,
-and with outlines 594 ms and 2.5. So it is not the default. The budget goes to the causes of urgent events, and then to those of types that at most one in
+and with outlines 594 ms and 2.5. When every event cites, it took 1,564, 1,517 and 1,341 ms and 5.1 to 5.7 core-seconds, against 345, 344
+and 387 ms and 0.8 with 99,000 citations attested; another benchmark shared the machine then. So it is not the default.
+The budget goes to the causes of urgent events, and then to those of types that at most one in
 250 of a robot's entries has. `cbb export` says how many causes are only attested, and reports take all.
