@@ -46,14 +46,9 @@ impl Replica {
         key: SigningKey,
         options: ReplicaOptions,
     ) -> Self {
-        // Only a shard's primary reads all of its backlog's metadata, to stitch and log it.
-        let (filter_control, node_id) = (control.clone(), mesh.get_node_id());
-        store.set_cache_filter(move |robot| {
-            filter_control.get_state().get_robot_shard(robot).is_some_and(|shard| shard.replicas[0] == node_id)
-        });
         let (ingest, queues) = Ingest::new(platform.executor.count_event_loops());
         let context = Arc::new(Context {
-            node_id,
+            node_id: mesh.get_node_id(),
             incarnation: platform.generate_random(),
             digest_secret: control.get_state().fleet.get_digest_secret(),
             live_admission: LiveAdmission::new(options.live_budget_bytes).into(),

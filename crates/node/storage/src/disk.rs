@@ -1,10 +1,9 @@
 //! Runs the store's blocking jobs, and tracks whether its disk accepts writes.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::RobotId;
 use cbb_platform::{Platform, TaskGroup, WorkClass};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -40,8 +39,6 @@ pub(crate) struct Disk {
     /// Keyed by the catalog's `rebuild_count` and the page's location.
     pub page_cache: WeightedCache<(u64, Location), Page>,
     pub metadata_cache: WeightedCache<Location, Bytes>,
-    /// See [`Store::set_cache_filter`](crate::Store::set_cache_filter).
-    pub cache_filter: OnceLock<Box<dyn Fn(RobotId) -> bool + Send + Sync>>,
     pub counters: Counters,
     pub tasks: TaskGroup,
     health: watch::Sender<Health>,
@@ -56,7 +53,6 @@ impl Disk {
             directory: Directory::new(platform.file_system.clone(), &config),
             page_cache: WeightedCache::new(config.index_cache_bytes),
             metadata_cache: WeightedCache::new(config.metadata_cache_bytes),
-            cache_filter: OnceLock::new(),
             counters: Counters::default(),
             tasks: TaskGroup::default(),
             health: watch::Sender::default(),

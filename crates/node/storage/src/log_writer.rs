@@ -218,9 +218,7 @@ impl LogWriter {
     fn publish_bulk_blocks(&mut self, mut ranges: &[ChainRange], frame: Frame) {
         for (QueuedRecord { block, .. }, location) in self.batch.drain(..).zip(frame.locations) {
             let block_ranges = ranges.split_off(..block.records.len()).expect("each record has a range");
-            if self.tables.disk.cache_filter.get().is_none_or(|is_cached| is_cached(block.summary.stream.robot)) {
-                self.tables.disk.cache_metadata(location, block.encode_metadata());
-            }
+            self.tables.disk.cache_metadata(location, block.encode_metadata());
             self.tables.streams.add_bulk_block(Entry::for_block(&block, location), block_ranges);
         }
     }

@@ -79,11 +79,6 @@ impl Store {
         self.reader.disk.tasks.stop();
     }
 
-    /// Caches the metadata of new bulk records only for robots that `is_cached` accepts. Only the first call has an effect.
-    pub fn set_cache_filter(&self, is_cached: impl Fn(RobotId) -> bool + Send + Sync + 'static) {
-        self.reader.disk.cache_filter.get_or_init(|| Box::new(is_cached));
-    }
-
     /// Submits `records` now, and returns a future of their outcomes, in order, that resolves once
     /// all are durable. Dropping the future does not cancel the insert.
     pub fn insert(

@@ -108,24 +108,17 @@ async fn reads_metadata_and_seals_from_memory_and_from_disk() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn logging_new_backlog_reads_the_disk_only_for_robots_that_are_not_cached() {
+async fn finds_the_seal_of_each_large_bulk_record_without_a_disk_read() {
     let config = StoreConfig { reserved_disk_bytes: 0, ..StoreConfig::new("/store") };
     let store = open_store_with(&MemoryFileSystem::default(), config).await;
-    store.set_cache_filter(|robot| robot.0 == 1);
-    let mut random = StdRng::seed_from_u64(1);
-    for robot in [1, 2] {
-        let mut chain = TestChain::generate(robot, 1);
-        for _ in 1..30 {
-            let payload = (0..4096).map(|_| random.random::<u8>());
-            chain.append_event("scan", payload.collect());
-        }
-        store.insert(chain.build_records(10), Priority::Bulk).await.unwrap();
-        let read_bytes = store.get_stats().read_bytes;
-        let seals = store.read_seals([9, 19, 29].map(|sequence| (chain.stream, sequence)).to_vec()).await.unwrap();
-        assert!(seals.iter().all(Option::is_some) && store.get_stats().read_bytes == read_bytes);
-        let page = store.read_metadata(&chain.stream, SequenceRange::new(0, 29), usize::MAX).await.unwrap();
-        assert_eq!((page.records.len(), store.get_stats().read_bytes > read_bytes), (3, robot == 2));
+    let (mut chain, mut random) = (TestChain::generate(1, 1), StdRng::seed_from_u64(1));
+    for _ in 1..30 {
+        chain.append_event("scan", (0..4096).map(|_| random.random()).collect());
     }
+    store.insert(chain.build_records(10), Priority::Bulk).await.unwrap();
+    let read_bytes = store.get_stats().read_bytes;
+    let seals = store.read_seals([9, 19, 29].map(|sequence| (chain.stream, sequence)).to_vec()).await.unwrap();
+    assert_eq!((seals.iter().flatten().count(), store.get_stats().read_bytes), (3, read_bytes));
 }
 
 #[tokio::test(start_paused = true)]
