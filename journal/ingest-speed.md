@@ -37,7 +37,7 @@ was gigabytes, returned to the kernel and zeroed again every second.
 
 | Attempt | Commit | Result |
 |---|---|---|
-| Our own TLS record layer on rustls's keys, with one copy in place of four | `5b5b0cc`, removed | 2.5% of the peak's profile and 4% of the steady one: too little to maintain such code. The copies that it removed were within the cache; the costly one is the first |
+| Our own TLS record layer on rustls's keys, with one copy in place of four | `5b5b0cc`, removed; [later kept](backlog-path.md#the-tls-record-layer-stays) | 2.5% of the peak's profile and 4% of the steady one: too little to maintain such code. The copies that it removed were within the cache; the costly one is the first |
 | Packing a live batch into one buffer | `66015c3`, removed | The copy cost 0.6% and saved 0.4% |
 | Huge pages for all of jemalloc's memory | setting | Peak 200,000 against 210,000. A quarter of the faults, but more zeroing |
 | Two or three async workers in place of ten | setting | Steady 9.6 against 9.6 |

@@ -10,7 +10,7 @@ takes 358 ns and a signature 45 µs, which is 3 µs an event.
 
 - **Payloads** have uneven lengths, so a counting sort by block count puts 16 similar ones in the
   AVX-512 lanes. When fewer than five lanes remain active, the rest run on the SHA extensions.
-- **The SHA extensions** hash two messages at once, because one alone waits for each instruction's latency.
+- **The SHA extensions** hash two messages at once, because one alone waits for each instruction's latency. [A later entry](backlog-path.md) does that for chains too.
 - **Chains** are serial only in the last block of each entry. Different segments advance side by side.
 - **Signatures** run eight at a time in AVX-512 IFMA lanes, each with a cached 4 KiB table of its key.
   There is no random linear combination, so a bad signature costs only its own second check.
