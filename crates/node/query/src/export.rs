@@ -225,7 +225,12 @@ async fn finish_export(
     if policy.witnesses.is_empty() {
         // The log can have the other branch of a fork whose finding is later than this attempt's registry.
         let warning = answer.check_leaves(&sources.proofs).err().map(|error| error.to_string());
-        let (is_degraded, is_retryable) = (warning.is_some(), warning.is_some() && log.outage_deadline.is_none());
+        if let Some(mismatch) = warning.as_ref().filter(|_| log.outage_deadline.is_some()) {
+            return Err(QueryError::Unavailable(format!(
+                "a fork may await its finding, which needs a leader of the control plane: {mismatch}"
+            )));
+        }
+        let (is_degraded, is_retryable) = (warning.is_some(), warning.is_some());
         return Ok((answer, BundleSources { warning, is_degraded, is_retryable, is_log_behind: true, ..sources }));
     }
     let (now, elapsed) = (session.get_time(), started_at.elapsed());
