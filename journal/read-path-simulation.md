@@ -30,3 +30,8 @@ Every failure was a bundle of a robot that had just forked.
 | The same on a node without a leader, where the finding cannot be committed (1 of the first 440 seeds after that fix) | The export fails as unavailable. A warning beside a bundle that accuses the recorder was the first attempt |
 
 The simulation has no witness and no archive.
+
+## Open
+
+In one of the first 1,800 seeds, a robot had booted from an old image a second before an export, and its fork was not yet found. One of its
+new events was dated 5 s early. The likely cause is that the new branch entered a hole of the old one, whose later receipt then bounded it.
