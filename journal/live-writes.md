@@ -62,7 +62,6 @@ above. A disk that cannot take the second write keeps the log as the data file.
 Of the nodes' CPU, acknowledgements take 13% in `sendto`, which on loopback includes the robot's side of TCP, and `recvfrom` 4%.
 Copies take 8%. No other function has over 3%, except zstd.
 
-The store still has one mutex and one log writer, replicas still decode each summary, and the loops still sleep between
-wake-ups. A store partitioned by shard, with the replication message as the log frame, was not built.
+[The partitioned store](store-partitions.md) has the next round: the mutex, the timers, shared frames and io_uring.
 
 At the peak, page faults were 12% of the first seconds of a storm, while the heap grew to 450 MB a node. That is about 3 core-seconds whatever the storm's size.

@@ -22,7 +22,7 @@ const MAX_BACKOFF_LOGS: u32 = 64;
 /// A rewrite at the disk's full speed would delay commits for its whole duration. So it runs this many times as fast
 /// as new live records arrive, and pauses at most [`MAX_REWRITE_PAUSE`] after a frame.
 const REWRITE_SPEED_FACTOR: u64 = 2;
-const MAX_REWRITE_PAUSE: Duration = Duration::from_millis(100);
+const MAX_REWRITE_PAUSE: Duration = Duration::from_millis(25);
 
 /// A memtable whose blocks before `next_index` have been passed to `writer`.
 struct Rewrite {

@@ -6,7 +6,6 @@ use cbb_format::{RecordMetadata, SequenceRange, SequenceSet, StoredRecord};
 
 use crate::disk::Disk;
 use crate::index::Node;
-use crate::{SearchInterrupt, StreamIndex};
 
 /// Returns whether `selection` has at most half of the entries of `node`.
 fn is_sparse(node: &Node, selection: &SequenceSet) -> bool {
@@ -78,31 +77,5 @@ impl Disk {
             copy_record(node, sequences, [metadata, bytes.get(range.start - span.start..range.end - span.start)?])
         };
         selected.into_iter().map(copy).collect()
-    }
-}
-
-impl StreamIndex<'_> {
-    /// Returns the records that overlap `selection`, if they are in memory or on the local disk and within `max_bytes`. Unlike
-    /// [`Store::read_selected_records`](crate::Store::read_selected_records), that takes no job of its own.
-    pub fn read_local_records(
-        &self,
-        selection: &SequenceSet,
-        max_bytes: usize,
-    ) -> Result<Option<Vec<StoredRecord>>, SearchInterrupt> {
-        let read = |node: &Node| {
-            let disk =
-                self.0.get_blocking_access().filter(|_| node.get_entry().is_none_or(|it| it.object.is_none()))?;
-            let selected = select_from_memory(node, selection).or_else(|| disk.select_from_disk(node, selection));
-            selected.or_else(|| disk.read_block(node).ok())
-        };
-        let mut records = Vec::<StoredRecord>::new();
-        for node in self.0.collect(SequenceRange::ALL, |node| selection.overlaps(node.get_sequences()))? {
-            let Some(block) = read(&node) else { return Ok(None) };
-            records.extend(block.into_iter().filter(|record| selection.overlaps(record.get_summary().range.sequences)));
-            if records.iter().map(StoredRecord::get_length).sum::<usize>() > max_bytes {
-                return Ok(None);
-            }
-        }
-        Ok(Some(records))
     }
 }

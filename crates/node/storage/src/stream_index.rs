@@ -3,10 +3,11 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use cbb_format::{ChainRange, Hash, RecordMetadata, SequenceRange, StreamKey, Summary};
+use cbb_format::{ChainRange, Hash, RecordMetadata, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::index::{Interrupt, Node, Order, Search};
+use crate::sparse_read::select_from_memory;
 use crate::{Store, StoreError};
 
 const MIN_STREAMS_PER_JOB: usize = 16;
@@ -69,6 +70,30 @@ impl StreamIndex<'_> {
         }
         live.append(&mut backlog);
         live
+    }
+
+    /// Returns the records that overlap `selection`, if they are in memory or on the local disk and within `max_bytes`. Unlike
+    /// [`Store::read_selected_records`], that takes no job of its own.
+    pub fn read_local_records(
+        &self,
+        selection: &SequenceSet,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<StoredRecord>>, SearchInterrupt> {
+        let read = |node: &Node| {
+            let disk =
+                self.0.get_blocking_access().filter(|_| node.get_entry().is_none_or(|it| it.object.is_none()))?;
+            let selected = select_from_memory(node, selection).or_else(|| disk.select_from_disk(node, selection));
+            selected.or_else(|| disk.read_block(node).ok())
+        };
+        let mut records = Vec::<StoredRecord>::new();
+        for node in self.0.collect(SequenceRange::ALL, |node| selection.overlaps(node.get_sequences()))? {
+            let Some(block) = read(&node) else { return Ok(None) };
+            records.extend(block.into_iter().filter(|record| selection.overlaps(record.get_summary().range.sequences)));
+            if records.iter().map(StoredRecord::get_length).sum::<usize>() > max_bytes {
+                return Ok(None);
+            }
+        }
+        Ok(Some(records))
     }
 
     /// As [`Store::find_first_block`].

@@ -7,8 +7,11 @@ use crate::block::Block;
 use crate::buffer_pool::BufferPool;
 use crate::directory::{FileId, FileKind, WritableFile};
 use crate::disk::Disk;
-use crate::frame::{TARGET_FRAME_BYTES, encode_frame};
+use crate::frame::encode_frame;
 use crate::index::{Entry, IndexFile, Target, write_index};
+
+/// A live commit can wait behind one such write (`journal/store-partitions.md`).
+const TABLE_FRAME_BYTES: usize = 1 << 20;
 
 /// An index, and its data file if it has one, that are synced but not yet in the catalog.
 pub(crate) struct Table {
@@ -48,7 +51,7 @@ impl TableWriter {
     pub fn push(&mut self, block: Arc<Block>) -> Result<(), StoreError> {
         self.block_bytes += block.length;
         self.blocks.push(block);
-        if self.block_bytes >= TARGET_FRAME_BYTES {
+        if self.block_bytes >= TABLE_FRAME_BYTES {
             self.write_frame()?;
         }
         Ok(())

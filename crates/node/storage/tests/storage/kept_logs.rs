@@ -80,7 +80,7 @@ async fn a_rewrite_follows_the_rate_of_live_records_and_survives_a_power_loss() 
         }
         data_lengths.extend((data_length > 0).then_some(data_length));
     }
-    // Two pauses, each until half a frame of new records has arrived.
+    // The log has about 60 records, and its rewrite ends when about half as many new ones have arrived.
     assert!((20..30).contains(&data_lengths.len()), "{data_lengths:?}");
     assert_eq!(store.get_stats().kept_log_count, 0);
 }
