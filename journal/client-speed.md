@@ -36,6 +36,8 @@ limited link is 500 Mbit/s per node, with three commands per round. Every format
 | Parquet | 568, 577, 582 | 416, 464, 459 | 635 | 673, 676, 729 |
 | MCAP | 893, 895, 1,055 | 836, 966, 1,054 | 1,122 | 1,125, 1,050, 1,092 |
 
+Python's `run_query(...).to_arrow()`, which also checks every seal, took 404 to 457 ms for 198,000 events on loopback, in seven calls.
+
 The target is missed. Only decoding overlaps the download: a result starts with its counts and `order_confirmed`, and the last section can hold
 the first event. So a query takes an export's time plus 150 to 350 ms. Writing 167 MB of JSON on one thread is much of that. MCAP's library
 compresses each chunk on the thread that appends it, and parallel chunks would need a writer of our own.
