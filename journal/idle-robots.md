@@ -47,3 +47,32 @@ A quarter of the CPU was not reached: the robots' sockets alone take 0.25 cores.
 
 With the live path on one thread (9941fa1), one run each: 0.72 cores idle, and 1.12 at one event a second. With the archive
 on, such a robot stores 505 B per event (1,200 robots, 60 s).
+
+## Second round
+
+Callers in a profile of 6,000 idle robots, as shares of all samples:
+
+| Work | Share | Cause |
+|---|---|---|
+| Sending to sockets | 22% | In 2 s a robot gets two acknowledgements and one time reply. On loopback this includes their delivery |
+| Receiving, and the rest of a session | 10% | |
+| Verification | 10% | One signature per heartbeat, 6% |
+| Replication and the log writer | About 15% | |
+| Leaves; stitching; anti-entropy | 7%; 6%; 5% | |
+| The disk's threads | 9% | Half is the rewrite of memtables |
+
+**One peer per round of anti-entropy** (392cf77). Whatever is saved and missing on one replica is on both others, so each round lists one of them, in turn.
+That halves the listings and delays no saved copy; a segment that only one replica has waits a round longer. The table is from after it. Its gain is within the noise:
+
+| 6,000 robots, alternating | 0.1.0 | 2689e8a | bda5bf5 |
+|---|---|---|---|
+| Idle: server cores | 0.79; 0.74; 0.77 | 0.54; 0.52; 0.54 | 0.49; 0.52; 0.62 |
+| `parked.toml`, one event a second: server cores | 0.99; 0.95; 0.86 | | 0.72; 0.69; 0.71 |
+| The same: archived bytes per event, from one pass over 35 s | 504 | | 481 |
+
+A quarter is 0.19 cores, and the sockets and signatures alone take that. What is left would change a promise:
+
+- **Acknowledging a heartbeat with the next time reply** would save two of three sends, about 18% (calculated). The robot would then notice a stalled
+  node up to 2 s later, and be covered that much later. It also needs a new version of the robot protocol. Not built.
+- **Fewer seals, anchors or leaves.** They are most of a parked robot's bytes. In two minutes of 75 robots, an event had about 140 B of payload, 66 of signature,
+  48 of anchors, 63 of log, 35 of index and digests, and 24 of fields. Only the index's copy of each anchor, 22 B, is redundant.

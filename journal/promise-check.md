@@ -238,5 +238,6 @@ Neither lost data or gave a false answer.
   counted that one as live. The query came 22 ms later, before the new node served. [announced-moves.md](announced-moves.md) has the fix.
 - **209.** A fork's branch that was received while no two clocks agreed, and has no confirmed descendant, never got a date.
   The run's directory was not kept, so that cause is from a unit test with the same symptom. [retention.md](retention.md) has the fix.
+  With it, seeds 209 and 207 (for 60 s) each passed once.
 
 The deterministic simulation passed 10,200 seeds at 9535722 (0 to 3,399, from 10,000 and from 40,000).
