@@ -31,7 +31,11 @@ Every failure was a bundle of a robot that had just forked.
 
 The simulation has no witness and no archive.
 
-## Open
+## Open: intervals before a fork is found
 
-In one of the first 1,800 seeds, a robot had booted from an old image a second before an export, and its fork was not yet found. One of its
-new events was dated 5 s early. The likely cause is that the new branch entered a hole of the old one, whose later receipt then bounded it.
+About one seed in 1,000 fails with an event that is dated up to 5 s early. A robot has just booted from an old image, and no fork is
+found yet. The evidence has new entries, then a hole, then later sequence numbers of the old branch. They are linked into one
+branch, so the old entries' times bound the new ones from above. One dump had entry 135 of boot 4 before entry 154 of boot 3.
+
+A decreasing boot number would reveal that case, but not the other one, where the old branch had restarted too. Carrying no bound across a
+hole would fix both. It widens the intervals of every backlog and changes both verifiers, and it was not built.
