@@ -123,7 +123,8 @@ after the lookup and one read of metadata, which matters where a link bounds the
 - **A bundle failed verification under overload**, with a listed entry whose payload was withheld. Skipped anchors were attached to the entries on both
   sides of their run, which gives the tightest bounds. A verifier compares each anchor at its own entry, and with a reply of a second it keeps another
   one, some hundred microseconds looser. Each skipped anchor now has a placeholder entry. The failed bundle was not kept, so this cause is from reading
-  the code; `node_computes_the_verifiers_bounds_from_anchors_with_slow_replies` fails without the fix.
+  the code; `node_computes_the_verifiers_bounds_from_anchors_with_slow_replies` fails without the fix, and one run of
+  `overload.toml --scale 2` then passed its audit.
 
 ### Every cause by default?
 
