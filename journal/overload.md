@@ -80,6 +80,11 @@ the last. One run a row; that machine's speed drifts by 30%.
 | Third, as chosen | 590,000 | 128, 236, 332, 323, 280 | 24, 25, 25, 26, 24, 25, 24 | 39 s |
 | Third, with 24 KiB and 8 s; from the progress lines | 590,000 | 158, 197, 184, 178, 132, 110 | | |
 
+For 100 s at 294,000, the chosen design saved 124, 230, 428 and 359 in the first slices, and then kept up with the load: 264 to 326.
+The live p99 was then 1 to 3 s, and that of urgent events 0.7 s over the whole run. At 590,000, the progress lines give 200, 340,
+then 448 to 545 for 40 s, and 308 to 401 for the next 45 s. By then it had written the 21 GB that the disk had free, and was stopped
+without an audit. The decline was not profiled.
+
 So the third design gives equal shares with less code. These runs show no gain in goodput at the lower load, and only an unfair
 comparison at the higher.
 
@@ -88,7 +93,8 @@ comparison at the higher.
 - **Refusing small segments at the start** was meant to have them merged. A refusal sends a robot to its standby, and the run was worse.
   It is in the parent of the commit that added this section.
 - At the higher load urgent events were slow. The suspected cause is the site's memory for frames, behind which they wait, so a site's
-  batches were then limited to 28 MiB in place of 40. That change was not measured alone.
+  batches were then limited to 28 MiB in place of 40. The one run with that change also had
+  the refusals, and its urgent p99 was 55 s, so this is open.
 
 ## What remains
 

@@ -71,6 +71,7 @@ awaited like any other read. No counter confirmed this step alone; the second ro
 | Before, seed 4 | 7,340; 13,599 ms | 46; 94 s | 113 of 249 |
 | After, seed 4 | 143; 277 ms | 19; 46 s | 0 |
 | With streamed sections and refusal by user, seed 6 | 147; 424 ms | 23; 53 s | 28 |
+| The same, seed 4; the simulator lagged by 28 ms | 158; 415 ms | 14; 44 s | 1 |
 
 A query's time includes up to 30 s of its client's retries. In the second row bodies took 13 to 18 s, because nodes admitted plans
 faster than replicas sent their parts. A replica now refuses a user's index lookups while that user's reads queue, and bodies
@@ -95,7 +96,8 @@ bottleneck is at most the bytes in flight, so one window over all of them, steer
 The store's throttle alone was not run on these models. With the first controller the spikes came once a second, with each
 investigation's 32 reads of about 1 MB. The price is the drain: a queue that is short is sometimes empty. On an uncapped disk
 `peak.toml --scale 0.05` gave 382,000 events per core-second and a p99 of 178 ms before, and 416,000 and 162 ms with the first
-controller; that gain is within the machine's drift. With one node killed for 4 s of the storm, the p99 was 152 ms and the worst 235.
+controller; that gain is within the machine's drift. With one node killed for 4 s of the storm, the p99 was 152 ms and the worst 235; with one
+paused, 152 and 258. Beside a compiler on all cores, the paused run had 295 and 606 ms, and drained in 31 s in place of 11.
 
 When the CPU was the bottleneck, the window fell to 512 KiB and stayed there, since threads of a low weight hold their bytes for long,
 and a backlog drained at 58,000 events/s. So it keeps 4 MiB while the live event loop lags.
