@@ -31,6 +31,8 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// An answer takes a round trip and up to 100 ms in the nodes, so this allows about a gigabit per second.
 const MAX_UNANSWERED_BYTES: usize = 16 << 20;
+/// Segments are read together up to about this size.
+const MAX_BATCH_BYTES: usize = 2 << 20;
 /// Small segments are limited by their number, since each costs a node a signature check.
 const MAX_UNANSWERED_SEGMENTS: usize = 256;
 
@@ -154,7 +156,7 @@ impl BacklogLane {
         loop {
             let now = Instant::now();
             let link = &session.link;
-            let has_credit = link.get_unanswered_bytes() < session.credit_bytes;
+            let credit_bytes = session.credit_bytes.saturating_sub(link.get_unanswered_bytes());
             let can_send =
                 link.get_unanswered_bytes() < MAX_UNANSWERED_BYTES && link.unanswered.len() < MAX_UNANSWERED_SEGMENTS;
             if shared.uplink.lock().is_paused {
@@ -162,7 +164,7 @@ impl BacklogLane {
             }
             // The next segment is chosen as late as possible, so that a prioritized window is next.
             if can_send && link.is_flushed() && now >= link.retry_at {
-                if let Some(batch) = self.read_next_batch(has_credit).await {
+                if let Some(batch) = self.read_next_batch(credit_bytes).await {
                     let recent_span = self.get_recent_span(&batch);
                     shared.pacer.lock().start_segment(batch.get_byte_count(), recent_span, batch.is_expedited);
                     session.link.send_batch(shared, batch, Instant::now());
@@ -248,8 +250,11 @@ impl BacklogLane {
         (is_current && get_age(last.last_monotonic_time) < RECENT_BACKLOG_AGE).then_some(span)
     }
 
-    async fn read_next_batch(&self, has_credit: bool) -> Option<SegmentBatch> {
+    /// Reads the next segment, and on a fast link those that the pacer lets follow it at once. Each read
+    /// costs two thread switches, which would otherwise limit a robot to about 20 MB/s.
+    async fn read_next_batch(&self, credit_bytes: usize) -> Option<SegmentBatch> {
         let shared = &*self.shared;
+        let byte_limit = credit_bytes.min(shared.pacer.lock().get_burst_bytes()).min(MAX_BATCH_BYTES);
         loop {
             self.rebatch_next_journal().await;
             // This boot's anchor also dates the segments that were sealed before it arrived.
@@ -262,8 +267,18 @@ impl BacklogLane {
                     true => clock_offset,
                     false => segment.clock_offset,
                 };
-            let (frames, is_expedited) =
-                shared.uplink.lock().index.take_backlog_segments(Instant::now(), has_credit, get_clock_offset)?;
+            let (frames, is_expedited) = {
+                let index = &mut shared.uplink.lock().index;
+                let mut take = || index.take_backlog_segments(Instant::now(), credit_bytes > 0, get_clock_offset);
+                let (mut frames, is_expedited) = take()?;
+                while !is_expedited
+                    && frames.iter().map(|(_, frame)| frame.body_bytes as usize).sum::<usize>() * 2 < byte_limit
+                    && let Some((more_frames, _)) = take()
+                {
+                    frames.extend(more_frames);
+                }
+                (frames, is_expedited)
+            };
             let spool = self.spool.clone();
             let read_frame =
                 move |(key, frame): (SegmentKey, Frame)| (key, frame.descriptor, spool.read_segment(key.file, &frame));

@@ -250,8 +250,13 @@ impl Pacer {
             self.round_waker = Some(waker.clone());
             return Err(allowed_at);
         }
+        Ok((remaining_bytes as usize).min(self.get_burst_bytes()).max(MIN_WRITE_BYTES))
+    }
+
+    /// Returns the bytes that one write may carry.
+    pub fn get_burst_bytes(&self) -> usize {
         let rate = self.get_pacing_rate().min(self.limit.map_or(f64::INFINITY, |limit| limit.get() as f64));
-        Ok((remaining_bytes.min(rate * BURST_TIME.as_secs_f64()) as usize).max(MIN_WRITE_BYTES))
+        (rate * BURST_TIME.as_secs_f64()) as usize
     }
 
     pub fn consume_backlog_bytes(&mut self, byte_count: usize, now: Instant) {
