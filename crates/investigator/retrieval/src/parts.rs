@@ -14,8 +14,10 @@ use tokio::time::Instant;
 
 use crate::plan::Sections;
 
-/// The most parts, of up to 6 MiB each, that are being received or wait for an earlier one.
-const MAX_OPEN_PARTS: usize = 18;
+/// The most parts, and about the most of their bytes, that are being received or wait for an earlier one. A large
+/// cluster has many small parts, each on a new connection, and every further round of them costs several round trips.
+const MAX_OPEN_PARTS: usize = 96;
+const MAX_OPEN_BYTES: usize = 128 << 20;
 /// One connection does not fill a link, and a replica reads one part while it sends another.
 const PARTS_PER_REPLICA: usize = 3;
 /// A part is late after this long, plus [`LATE_FACTOR`] times the duration of the last one that ended.
@@ -54,7 +56,8 @@ impl PartFetcher {
 
     /// Starts fetching the first parts of `list`, which the plan will probably name.
     pub(crate) fn prefetch_parts(&mut self, list: PartList) {
-        for part in list.parts.into_iter().take(MAX_OPEN_PARTS) {
+        let open_count = count_open_parts(&list.parts);
+        for part in list.parts.into_iter().take(open_count) {
             let (ticket, transfer) = (part.ticket.clone(), self.start_transfer(part, &list.node_url));
             self.prefetched.insert(ticket, transfer);
         }
@@ -62,12 +65,13 @@ impl PartFetcher {
 
     /// Returns the sections of `list` in their order.
     pub(crate) fn stream_sections(mut self, PartList { node_url, parts }: PartList) -> Sections {
-        self.prefetched.retain(|ticket, _| parts.iter().take(MAX_OPEN_PARTS).any(|part| part.ticket == ticket));
+        let open_count = count_open_parts(&parts);
+        self.prefetched.retain(|ticket, _| parts.iter().take(open_count).any(|part| part.ticket == ticket));
         let start = move |part: Part| match self.prefetched.remove(&part.ticket) {
             Some(transfer) => transfer,
             None => self.start_transfer(part, &node_url),
         };
-        let parts = stream::iter(parts).map(start).buffered(MAX_OPEN_PARTS);
+        let parts = stream::iter(parts).map(start).buffered(open_count);
         parts.map_ok(|sections| stream::iter(sections).map(Ok)).try_flatten().boxed()
     }
 
@@ -92,6 +96,11 @@ impl PartFetcher {
             }
         })
     }
+}
+
+fn count_open_parts(parts: &[Part]) -> usize {
+    let largest_bytes = parts.iter().map(|part| part.byte_count).fold(1, usize::max);
+    (MAX_OPEN_BYTES / largest_bytes).clamp(1, MAX_OPEN_PARTS)
 }
 
 /// Waits until a part that began at `started_at` has taken much longer than another. On a slow link, none does.

@@ -113,7 +113,12 @@ impl PartIssuer {
             let (ticket, section_count) =
                 (ticket_key.issue_ticket(expires_at, &(self.nonce, &sections)), sections.len());
             requests.extend(list_requests(&ticket, sections, &key, self.engine.2));
-            list.parts.push(Part { ticket, section_count, urls: nodes.into_iter().filter_map(get_url).collect() });
+            list.parts.push(Part {
+                ticket,
+                section_count,
+                byte_count,
+                urls: nodes.into_iter().filter_map(get_url).collect(),
+            });
         }
         PlannedParts { list, requests, key }
     }

@@ -48,6 +48,8 @@ pub struct Part {
     pub ticket: Bytes,
     /// Their number.
     pub section_count: usize,
+    /// An estimate of their size.
+    pub byte_count: usize,
     /// The base URLs of the replicas, the least loaded first. Any node can relay the sections.
     pub urls: Vec<String>,
 }
