@@ -33,11 +33,11 @@ is missed. They also contain that hour's changes to the store, the scheduler and
 | `peak.toml` | 589, 478, 525 | 537, 518, 523 | 7.7 to 8.7; 6.7 to 6.9 |
 | `peak-incompressible.toml`, scale 0.03 | 351 | 327* | 10.6; 9.8 |
 | `peak-recorded.toml`, scale 0.03 | 517 | 493* | 6.8; 6.5 |
-| `peak-uneven.toml`, scale 0.03, not alternating | 237* | 302* | 60.3; 15.3 |
+| `peak-uneven.toml`, scale 0.03, not alternating | 237* | 302*, 366 | 60.3; 15.3, 13.4 |
 | `peak.toml` on 12 nodes | 370*, 427 | 419* | 9.9, 8.1; 8.2 |
 | `peak.toml` on 24 nodes | | 375 | 8.5 |
 
-A star marks a profiled run. Twelve nodes keep 80% of three nodes' figure, and 24 keep 71%, with only 13 robots a node. Backlog costs the same
+A star marks a profiled run. These runs still had the primary-only cache described below. Twelve nodes keep 80% of three nodes' figure, and 24 keep 71%, with only 13 robots a node. Backlog costs the same
 on twelve. The difference is each node's live ticks and commits (200 ns), its first buffers (45) and its runtime's wake-ups (60).
 
 ## What worked
@@ -56,7 +56,7 @@ on twelve. The difference is each node's live ticks and commits (200 ns), its fi
 | Attempt | Result |
 |---|---|
 | Encrypting from the records and decrypting into the frame, without a copy (the commit "Encrypt from and decrypt into the caller's buffers") | The copies fell by 52 ns and AES-GCM rose by 45. They were cache misses, and moved |
-| Caching backlog's metadata only on the shard's primary (the commit of that name) | It saves two replicas 7 B per event. With it, the runs above had investigations of up to 205 to 972 ms, against the baseline's 99 to 140, and a query checks citations on any replica. Removed |
+| Caching backlog's metadata only on the shard's primary (the commit of that name) | It saves two replicas 7 B per event. With it, the runs above had investigations of up to 205 to 972 ms, against the baseline's 99 to 140, and a query checks citations on any replica. Removed. A later switch for both this and the shorter queue did not confirm that cause, nor any gain in CPU once the host had mapped the pages: 550, 562 and 510 thousand with them and 645 and 530 without, investigations of up to 126 to 185 ms either way, and 409 to 450 MB resident against 477 to 518 |
 | Prefetching each lane's next block | 62 ns before and after |
 | Writing hash prefixes and tokens so that no load waits for unaligned stores | Not resolvable |
 | Reno in place of the machine's BBR between nodes | 84 ns less, which were pacing timers. Not kept: the operator chooses the algorithm, and one that fills queues may delay live segments on a real link |
