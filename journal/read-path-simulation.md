@@ -27,13 +27,13 @@ Every failure was a bundle of a robot that had just forked.
 | A receipt contradicted the log (2 of the first 200 seeds) | Receipts are raised over all runs of a stream. The cause is inferred: the failure did not recur, and it has no test of its own |
 | A robot was selected without events, because its seals were kept while its finding was pending | Void presence records are replaced by entries |
 | The log had the other branch before the exporting node had the finding, so the verifier reported a rewritten history | An export without witnesses compares the leaves with its evidence, and is repeated |
-| The same on a node without a leader, where the finding cannot be committed (1 of the first 440 seeds after that fix) | The export fails as unavailable. A warning beside a bundle that accuses the recorder was the first attempt |
+| The same on a node without a leader, where the finding cannot be committed (2 of 3,870 seeds after that fix) | The export fails as unavailable. A warning beside a bundle that accuses the recorder was the first attempt |
 
 The simulation has no witness and no archive.
 
 ## Open: intervals before a fork is found
 
-About one seed in 1,000 fails with an event that is dated up to 5 s early. A robot has just booted from an old image, and no fork is
+Two of 3,870 seeds failed with an event that is dated up to 5 s early. A robot has just booted from an old image, and no fork is
 found yet. The evidence has new entries, then a hole, then later sequence numbers of the old branch. They are linked into one
 branch, so the old entries' times bound the new ones from above. One dump had entry 135 of boot 4 before entry 154 of boot 3.
 
