@@ -1,7 +1,5 @@
 //! The inputs of batched SHA-256.
 
-use sha2::block_api::compress256;
-
 use crate::Hash;
 
 pub const BLOCK_BYTES: usize = 64;
@@ -9,6 +7,12 @@ pub const BLOCK_BYTES: usize = 64;
 const MIN_PADDING_BYTES: usize = 9;
 
 pub type Block = [u8; BLOCK_BYTES];
+
+#[inline]
+pub(super) fn compress256(words: &mut [u32; 8], blocks: &[Block]) {
+    // SAFETY: the `GenericArray<u8, U64>` that `sha2` takes has the layout of `[u8; 64]`.
+    sha2::compress256(words, unsafe { std::slice::from_raw_parts(blocks.as_ptr().cast(), blocks.len()) });
+}
 
 /// The message `head || body`. `HEAD` is below 64.
 #[derive(Debug, Clone, Copy)]

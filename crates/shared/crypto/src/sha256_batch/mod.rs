@@ -13,8 +13,6 @@ mod sha_ni;
 use std::cell::Cell;
 use std::cmp::Reverse;
 
-use sha2::block_api::compress256;
-
 use crate::Hash;
 use message::{BLOCK_BYTES, Block, Window, convert_to_hash};
 pub use message::{ChainInput, Message, Midstate};
@@ -138,7 +136,7 @@ impl HashBackend {
             pair.into_iter()
                 .zip(words)
                 .filter(|(run, _)| !run.is_empty())
-                .for_each(|(run, words)| compress256(words, run));
+                .for_each(|(run, words)| message::compress256(words, run));
         }
     }
 }

@@ -75,13 +75,13 @@ impl SignatureBackend {
 }
 
 /// Whether a random linear combination shows all of `items` to be valid.
-#[expect(clippy::disallowed_methods, reason = "the coefficients must be secret, and do not change the result")]
+/// Its coefficients must be secret, so they do not come from the simulated generator.
 fn confirm_combination(items: &[SignedMessage<'_>]) -> bool {
     let mut verifier = ed25519_zebra::batch::Verifier::new();
     for item in items {
         verifier.queue((item.public_key.0.into(), item.signature.0.into(), item.message));
     }
-    verifier.verify(rand::rng()).is_ok()
+    verifier.verify(rand_core::OsRng).is_ok()
 }
 
 #[cfg(test)]
