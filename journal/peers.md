@@ -101,18 +101,26 @@ was a local build of 4.0.2 as above.
 
 ### Results
 
-Medians and ranges of three alternating runs, built with `--profile fast`. The first column is commit 2689e8a.
+Medians and ranges of three alternating runs, built with `--profile fast`; both comparisons together take 11 minutes. The
+columns were measured 18 minutes apart, so compare within a column. Every audit was clean.
 
-| | Before |
-|---|---|
-| Storm, events per core-second: recorder | 412,000 (387,000 to 459,000) |
-| Kafka, large batches | 344,000 (329,000 to 366,000) |
-| Steady, events per core-second: recorder | 119,000 (116,000 to 130,000) |
-| Kafka, 2,013 connections | 84,000 (78,000 to 87,000) |
-| Steady, live p99 in ms: recorder | 324 (274 to 647) |
-| Kafka | 630 (442 to 892) |
-| 40 robots and 30 s, ms: `cbb export`, with the start of its process | 120 (114 to 139) |
-| `POST /v1/export` on one open connection | 99 (88 to 100) |
-| `cbb query --format parquet`, which also orders and encodes | 383 (335 to 388) |
-| ClickHouse 26.12, LZ4 | 152 (118 to 154) |
-| ClickHouse, zstd | 208 (163 to 217) |
+| | 2689e8a | 4cb2fbf, with sha2 0.10 |
+|---|---|---|
+| Storm, events per core-second: recorder | 412,000 (387,000 to 459,000) | 512,000 (415,000 to 514,000) |
+| Kafka, large batches | 344,000 (329,000 to 366,000) | 381,000 (377,000 to 479,000) |
+| Steady, events per core-second: recorder | 119,000 (116,000 to 130,000) | 125,000 (120,000 to 133,000) |
+| Kafka, 2,013 connections | 84,000 (78,000 to 87,000) | 80,000 (75,000 to 85,000) |
+| Steady, live p99 in ms: recorder | 324 (274 to 647) | 225 (174 to 283) |
+| Kafka | 630 (442 to 892) | 182 (153 to 556) |
+| 40 robots and 30 s, ms: `cbb export`, with the start of its process | 120 (114 to 139) | 117 (116 to 124) |
+| `POST /v1/export` on one open connection | 99 (88 to 100) | 111 (105 to 115) |
+| `cbb query --format parquet`, which also orders and encodes | 383 (335 to 388) | 367 (352 to 392) |
+| ClickHouse 26.12, LZ4 | 152 (118 to 154) | 153 (120 to 156) |
+| ClickHouse, zstd | 208 (163 to 217) | 145 (138 to 205) |
+
+All targets of twice the peer are missed: the later code reaches 1.3 times Kafka in a storm, 1.6 times on the steady load, and
+1.2 times ClickHouse with `cbb export`. A query that returns ordered rows, as ClickHouse does, takes 2.5 times as long as
+ClickHouse. On the steady load, every run of the first column and one run of each system in the second broke the limit of 250 ms.
+
+In the first column, Kafka's runs with large batches rose one after the other, so the JVM was probably still compiling. The
+second has four more runs to warm up. Its steady runs rise too, by 12% in both columns, so a long-running broker may do better.
