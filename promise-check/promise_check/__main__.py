@@ -42,6 +42,9 @@ def parse_arguments() -> argparse.Namespace:
         help="use small memory budgets and shards, and replace a dead node after 5 s",
     )
     run.add_argument(
+        "--query-memory-mib", type=int, help="the nodes' limit, beyond which results spill to disk"
+    )
+    run.add_argument(
         "--cluster",
         type=Path,
         metavar="CLIENT_TOML",
@@ -61,10 +64,10 @@ def parse_arguments() -> argparse.Namespace:
             "--examples", type=int, default=3, help="violations to print for each checker"
         )
     arguments = parser.parse_args()
-    if getattr(arguments, "cluster", None) and (
-        arguments.faults or arguments.archive or arguments.retention or arguments.small_limits
-    ):
-        parser.error("--cluster excludes --faults, --archive, --retention and --small-limits")
+    if getattr(arguments, "cluster", None):
+        for name in ("faults", "archive", "retention", "small_limits", "query_memory_mib"):
+            if getattr(arguments, name):
+                parser.error(f"--cluster excludes --{name.replace('_', '-')}")
     return arguments
 
 
@@ -98,6 +101,7 @@ def main() -> int:
         has_key_rotation=arguments.key_rotation,
         has_retention=arguments.retention,
         has_small_limits=arguments.small_limits,
+        query_memory_mib=arguments.query_memory_mib,
     )
     if arguments.cluster is None:
         record_history(settings)

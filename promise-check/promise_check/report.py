@@ -3,7 +3,7 @@
 from collections import Counter
 
 from promise_check.checkers.violation import Violation
-from promise_check.history.records import NodeFault
+from promise_check.history.records import BundleContents, NodeFault
 from promise_check.history.times import format_time
 from promise_check.model.history import History
 
@@ -14,6 +14,8 @@ def print_report(
     record_counts = Counter(type(record).__name__ for record in history.records)
     print("records:", *(f"{name}={count}" for name, count in sorted(record_counts.items())))
     print("faults:", *(fault.kind for fault in history.get_records(NodeFault)))
+    bundles = [bundle for bundle in history.get_records(BundleContents) if bundle.part_count]
+    print(f"bundles with parts: {len(bundles)}")
     for checker_name, checker_violations in violations.items():
         print(f"FAILED {checker_name}: {len(checker_violations)} violations")
         for violation in checker_violations[:example_count]:

@@ -47,6 +47,7 @@ class RunSettings:
     has_key_rotation: bool
     has_retention: bool
     has_small_limits: bool
+    query_memory_mib: int | None
 
 
 @dataclass(frozen=True)
@@ -68,7 +69,10 @@ def record_history(settings: RunSettings) -> None:
         history = HistoryWriter(file)
         context = Context(settings.binary, build_shim(directory), directory, settings.seed, history)
         archive = Archive(directory) if settings.has_archive else None
-        cluster = Cluster(context, SMALL_LIMITS if settings.has_small_limits else "", archive)
+        node_settings = SMALL_LIMITS if settings.has_small_limits else ""
+        if settings.query_memory_mib:
+            node_settings += f"\n[query]\nmemory_mib = {settings.query_memory_mib}\n"
+        cluster = Cluster(context, node_settings, archive)
         _run_client(context, lambda: _run_workload(context, cluster, settings))
         for node in cluster.nodes + cluster.removed_nodes:
             node.stop()

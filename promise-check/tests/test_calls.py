@@ -6,10 +6,12 @@ from promise_check.history.answers import AuditLog
 from promise_check.history.records import (
     AccessAttempt,
     Failure,
+    SiteChanged,
     TotalLoss,
     Verification,
     WitnessReport,
 )
+from promise_check.history.times import SECOND
 from promise_check.model.history import History
 from tests.planting import (
     ONE_FAULT,
@@ -54,6 +56,7 @@ FAILURE = create_call(40, status=1)
         (Failure(0, "node-1 exited"), "check_procedures_succeed"),
         (replace(EXITS["tug"], status=3), "check_agents_exit_cleanly"),
         (replace(AUDIT, log=AuditLog((), False)), "check_reads_are_audited"),
+        (replace(AUDIT, log=AuditLog((), True)), "check_reads_are_audited"),
     ],
 )
 def test_detects_wrong_result(record, expected):
@@ -62,6 +65,23 @@ def test_detects_wrong_result(record, expected):
 
 def test_accepts_failed_query_in_an_outage():
     assert list_failed_checkers(OUTAGE, replace(QUERY, call=FAILURE, answer=None)) == set()
+
+
+@pytest.mark.parametrize(
+    ("robot", "move_second", "stderr", "is_accepted"),
+    [
+        ("relay", 41, 'robot "relay" has never been in site "north"', True),
+        ("relay", 39, 'robot "relay" has never been in site "north"', False),
+        ("relay", 41, 'unknown robot "relay"', False),
+        ("cart", 41, 'robot "cart" has never been in site "north"', False),
+    ],
+)
+def test_accepts_refusal_only_before_first_move_returns(robot, move_second, stderr, is_accepted):
+    move = SiteChanged(robot, "north", 38 * SECOND, move_second * SECOND)
+    call = replace(create_call(40, status=2), stderr=stderr)
+    query = replace(QUERY, call=call, selection=replace(QUERY.selection, robots=(robot,)))
+    failed = list_failed_checkers(move, replace(query, answer=None))
+    assert ("check_one_fault_is_masked" not in failed) == is_accepted
 
 
 def test_rejects_empty_history():

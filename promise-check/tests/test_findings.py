@@ -68,3 +68,10 @@ def test_requires_finding_within_five_seconds(second, expected):
 def test_detects_removed_finding():
     read = FindingsRead(create_call(60), (FORK_FINDING,))
     assert list_failed_checkers(RobotFault("fork", "cart", 0), read) == {"check_findings_remain"}
+
+
+def test_detects_second_finding_of_one_fork():
+    fault = RobotFault("fork", "cart", 0)
+    assert not check_final_findings((FORK_FINDING, replace(FORK_FINDING, detail="revised")), fault)
+    failed = check_final_findings((FORK_FINDING, replace(FORK_FINDING, id="2")), fault)
+    assert failed == {"check_fork_has_one_finding"}

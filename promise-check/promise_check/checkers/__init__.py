@@ -41,6 +41,7 @@ CHECKERS: tuple[Checker, ...] = (
     findings.check_no_false_findings,
     findings.check_defects_are_reported,
     findings.check_findings_remain,
+    findings.check_fork_has_one_finding,
     order.check_causal_order,
     order.check_chain_order,
     explanations.check_explanations,

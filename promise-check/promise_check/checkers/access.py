@@ -61,7 +61,7 @@ def check_reads_are_audited(history: History) -> Iterator[Violation]:
     for read in history.get_records(AuditRead):
         if read.call.status != 0:
             yield Violation.from_exit(read.call)
-        if read.log is None or read.log.truncated:
+        if read.log is None:
             continue
         audited = Counter((entry.user, entry.action) for entry in read.log.entries)
         for (user, action), performed_count in performed.items():

@@ -3,12 +3,13 @@
 from collections.abc import Iterator
 
 from promise_check.checkers.violation import Violation
-from promise_check.history.records import Failure, FindingsRead, Query
+from promise_check.history.records import Failure, FindingsRead, Query, SiteChanged
 from promise_check.model.history import History
 
 
 def check_one_fault_is_masked(history: History) -> Iterator[Violation]:
-    calls = [query.call for query in history.get_records(Query)]
+    queries = history.get_records(Query)
+    calls = [query.call for query in queries if not _is_refused_before_move(history, query)]
     calls += [read.call for read in history.get_records(FindingsRead)]
     for call in calls:
         if call.status != 0 and not history.overlaps_outage(call):
@@ -35,3 +36,18 @@ def check_agents_exit_cleanly(history: History) -> Iterator[Violation]:
 def check_run_is_not_empty(history: History) -> Iterator[Violation]:
     if not history.final_hashes:
         yield Violation.from_time(0, "no final answer has an event")
+
+
+def _is_refused_before_move(history: History, query: Query) -> bool:
+    """`--robot` refuses a robot that was never in the site, until its first move there returns."""
+    site = query.selection.site
+    return query.call.status == 2 and any(
+        f'robot "{robot}" has never been in site "{site}"' in query.call.stderr
+        and history.enrolments[robot].site != site
+        and all(
+            query.call.started < change.finished
+            for change in history.get_records(SiteChanged)
+            if (change.robot, change.site) == (robot, site)
+        )
+        for robot in query.selection.robots
+    )

@@ -95,6 +95,15 @@ def check_findings_remain(history: History) -> Iterator[Violation]:
         yield Violation.from_call(call, f"{finding} is not in the final findings")
 
 
+def check_fork_has_one_finding(history: History) -> Iterator[Violation]:
+    """Each robot that forks has one chain, so a revised finding must keep its id."""
+    first_ids: dict[str | None, str] = {}
+    for finding, call in _find_first_reads(history).items():
+        is_stored_fork = finding.kind == "fork" and finding.id
+        if is_stored_fork and first_ids.setdefault(finding.robot, str(finding.id)) != finding.id:
+            yield Violation.from_call(call, f"{finding} repeats id={first_ids[finding.robot]}")
+
+
 def _get_final_findings(history: History) -> tuple[Finding, ...]:
     reads = history.get_records(FindingsRead)
     return next((read.findings or () for read in reads if read.is_final), ())

@@ -13,6 +13,9 @@ from promise_check.history.records import SEED_RUN_LENGTH, BundleContents, Call,
 FILE_HEADER_BYTES = 12
 SEGMENTS_KIND = 1
 EXCERPTS_KIND = 5
+PART_KIND = 6
+# The registry, the log proofs and the manifest.
+KINDS_WITHOUT_ENTRIES = (2, 3, 4)
 
 
 class _Entry(NamedTuple):
@@ -52,30 +55,44 @@ def read_bundle_contents(
     path: Path, export: Call, scope: str | None = None, redacted_types: tuple[str, ...] = ()
 ) -> BundleContents:
     """Read every entry of the file, also those that its answer does not list."""
-    entries = [entry for segment in _list_segments(path) for entry in _list_entries(segment)]
+    sections = list(_list_sections(path))
+    segments = (segment for kind, body in sections for segment in _list_segments(kind, body))
+    entries = [entry for segment in segments for entry in _list_entries(segment)]
     digests = {compute_digest(entry.payload) for entry in entries if entry.payload}
     seed_runs = {entry.seed_run for entry in entries if entry.seed_run}
-    return BundleContents(export, tuple(digests), tuple(seed_runs), scope, redacted_types)
+    part_count = sum(kind == PART_KIND for kind, _ in sections)
+    return BundleContents(
+        export, tuple(digests), tuple(seed_runs), scope, redacted_types, part_count
+    )
 
 
-def _list_segments(path: Path) -> Iterator[_Reader]:
+def _list_sections(path: Path) -> Iterator[tuple[int, bytes]]:
     file = _Reader(path.read_bytes()[FILE_HEADER_BYTES:])
     while file.has_data():
-        kind, body = file.read_integer(1), _Reader(file.read(file.read_integer(8)))
-        if kind == EXCERPTS_KIND:
-            length = body.read_integer(8)
-            body = _Reader(zstandard.decompress(body.read(), length))
-        elif kind != SEGMENTS_KIND:
-            continue
+        yield file.read_integer(1), file.read(file.read_integer(8))
+
+
+def _list_segments(kind: int, section: bytes) -> Iterator[_Reader]:
+    if kind in KINDS_WITHOUT_ENTRIES:
+        return
+    if kind == PART_KIND:
+        body = _Reader(section[32:-64])  # Between the id and the signature.
+    elif kind == EXCERPTS_KIND:
+        body = _Reader(zstandard.decompress(section[8:], int.from_bytes(section[:8], "little")))
+    elif kind == SEGMENTS_KIND:
+        body = _Reader(section)
+    else:
+        raise ValueError(f"a section has unknown {kind=}, so its payloads cannot be checked")
+    if kind != PART_KIND:
         body.read_varint()  # The robot's index.
-        while body.has_data():
-            if kind == SEGMENTS_KIND:
-                body.read(10)  # `class`, `is_saved` and `received_at`.
-                body.skip_varints(2 * body.read_varint())  # The receipts.
-            else:
-                body.read(9)  # `is_saved` and `earliest`.
-                body.read_varint()  # `width`.
-            yield _Reader(body.read(body.read_varint()))
+    while body.has_data():
+        if kind == SEGMENTS_KIND:
+            body.read(10)  # `class`, `is_saved` and `received_at`.
+            body.skip_varints(2 * body.read_varint())  # The receipts.
+        elif kind == EXCERPTS_KIND:
+            body.read(9)  # `is_saved` and `earliest`.
+            body.read_varint()  # `width`.
+        yield _Reader(body.read(body.read_varint()))
 
 
 def _list_entries(segment: _Reader) -> Iterator[_Entry]:

@@ -203,6 +203,7 @@ class BundleContents(_Record, frozen=True):
     seed_runs: tuple[SeedRun, ...] = ()
     scope: str | None = None
     redacted_types: tuple[str, ...] = ()
+    part_count: int = 0
 
 
 class WitnessReport(_Record, frozen=True):

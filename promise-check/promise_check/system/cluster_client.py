@@ -57,6 +57,8 @@ class ClusterClient:
                 return call.describe_exit()
             status = json.loads(stdout)
             states = {peer["name"]: peer["state"] for peer in status["nodes"]}
-            if any(states.get(name) != "up" for name in self._list_required_nodes(states)):
+            if len(states) < len(self.list_endpoints()) or any(
+                states.get(name) != "up" for name in self._list_required_nodes(states)
+            ):
                 return f"{endpoint} reports states={states}, problems={status['problems']}"
         return None

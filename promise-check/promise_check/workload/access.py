@@ -10,7 +10,7 @@ from promise_check.history.times import SECOND
 from promise_check.system.cluster_client import ClusterClient
 from promise_check.system.context import Context
 from promise_check.workload.fleet import SITES, Fleet
-from promise_check.workload.selections import format_selection
+from promise_check.workload.selections import SelectionGenerator, format_selection
 from promise_check.workload.user import User
 
 ROLES = ("administrator", "operator", "investigator", "auditor", "monitor")
@@ -86,12 +86,12 @@ class AccessClient(_Requester):
 
 
 class ScopedReader(_Requester):
-    """Investigators of one site each, who ask about robots that moved to or from it."""
+    """Investigators of one site each."""
 
-    def __init__(self, context: Context, cluster: ClusterClient) -> None:
-        super().__init__(context, cluster, "scoped")
+    def __init__(self, context: Context, cluster: ClusterClient, name: str) -> None:
+        super().__init__(context, cluster, name)
         self._users = {
-            site: User(context, cluster, f"scoped-{site}", "investigator", site) for site in SITES
+            site: User(context, cluster, f"{name}-{site}", "investigator", site) for site in SITES
         }
 
     def read_around_move(self, fleet: Fleet) -> list[Record]:
@@ -105,6 +105,13 @@ class ScopedReader(_Requester):
         actions = self._list_read_actions(selection)
         action = self._random.choice([*actions, "export"])
         return self._attempt_action(fleet, self._users[site], action, site, actions[action])
+
+    def read_random_selection(self, fleet: Fleet, generate: SelectionGenerator) -> list[Record]:
+        selection = generate(fleet, self._random)
+        action = self._random.choice(["query", "export", "export"])
+        arguments = self._list_read_actions(format_selection(selection))[action]
+        user = self._users[selection.site]
+        return self._attempt_action(fleet, user, action, selection.site, arguments)
 
 
 def create_revoked_user(context: Context, cluster: ClusterClient, name: str) -> User:

@@ -14,11 +14,18 @@ from promise_check.workload.file_exports import export_random_file
 from promise_check.workload.fleet import SITES, Fleet
 from promise_check.workload.investigator import explain_random_pair, read_findings, run_random_query
 from promise_check.workload.robot import Robot
+from promise_check.workload.selections import (
+    SelectionGenerator,
+    generate_large_selection,
+    generate_selection,
+)
 from promise_check.workload.user import User
 
 Client = Callable[[], None]
 Request = Callable[[], Sequence[Record]]
 REQUEST_INTERVAL_SECONDS = 0.3
+# docs/queries.md: replicas send parts above 20,000 entries, which one of two sites then exceeds.
+LARGE_READ_MIN_EVENT_COUNT = 40_000
 
 
 def create_robot_clients(
@@ -51,15 +58,34 @@ def create_user_clients(
     context: Context, cluster: ClusterClient, fleet: Fleet, exporter: Exporter
 ) -> list[Client]:
     create_user = partial(User, context, cluster, role="investigator")
+    export_bundle = partial(exporter.export_random_selection, fleet, cluster.trust_root)
     requests: list[Request] = [
-        *(partial(run_random_query, create_user(f"query-{index}"), fleet) for index in range(3)),
-        partial(export_random_file, create_user("files"), fleet),
+        *(
+            partial(run_random_query, create_user(f"query-{index}"), fleet, generate_selection)
+            for index in range(3)
+        ),
+        partial(export_random_file, create_user("files"), fleet, generate_selection),
         partial(explain_random_pair, create_user("explain"), fleet),
         partial(read_findings, create_user("findings")),
-        partial(exporter.export_random_selection, fleet, cluster.trust_root),
+        partial(export_bundle, generate_selection),
         partial(AccessClient(context, cluster).attempt_random_action, fleet),
-        partial(ScopedReader(context, cluster).read_around_move, fleet),
+        partial(ScopedReader(context, cluster, "scoped").read_around_move, fleet),
     ]
+    large_user = create_user("large")
+    large_reads: list[Callable[[SelectionGenerator], Sequence[Record]]] = [
+        partial(run_random_query, large_user, fleet),
+        partial(export_random_file, large_user, fleet),
+        export_bundle,
+        partial(ScopedReader(context, cluster, "large-scoped").read_random_selection, fleet),
+    ]
+    large_read_cycle = cycle_shuffled(large_reads, context.create_random("large/reads"))
+
+    def read_large_result() -> Sequence[Record]:
+        if len(fleet.messages) < LARGE_READ_MIN_EVENT_COUNT:
+            return []
+        return next(large_read_cycle)(generate_large_selection)
+
+    requests.append(read_large_result)
     return [partial(_repeat_request, context, fleet, request) for request in requests]
 
 

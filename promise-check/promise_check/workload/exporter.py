@@ -9,7 +9,7 @@ from promise_check.history.bundle_file import read_bundle_contents
 from promise_check.history.records import Query, Record, Selection, Verification
 from promise_check.system.context import Context
 from promise_check.workload.fleet import EVENT_TYPES, Fleet
-from promise_check.workload.selections import format_selection, generate_selection
+from promise_check.workload.selections import SelectionGenerator, format_selection
 from promise_check.workload.user import User
 
 
@@ -25,10 +25,12 @@ class Exporter:
         )
         self._other_trust_root = other_fleet / "trust-root.json"
 
-    def export_random_selection(self, fleet: Fleet, trust_root: Path) -> list[Record]:
+    def export_random_selection(
+        self, fleet: Fleet, trust_root: Path, generate: SelectionGenerator
+    ) -> list[Record]:
         random = self._user.random
         redacted_types = (random.choice(EVENT_TYPES),) if random.random() < 0.3 else ()
-        return self.export_selection(generate_selection(fleet, random), trust_root, redacted_types)
+        return self.export_selection(generate(fleet, random), trust_root, redacted_types)
 
     def export_selection(
         self, selection: Selection, trust_root: Path, redacted_types: tuple[str, ...] = ()

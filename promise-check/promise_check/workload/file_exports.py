@@ -10,13 +10,13 @@ from promise_check.history.answers import Answer, Summary, parse_document
 from promise_check.history.export_files import FILE_READERS
 from promise_check.history.records import FileExport, Query, Record
 from promise_check.workload.fleet import Fleet
-from promise_check.workload.selections import format_selection, generate_selection
+from promise_check.workload.selections import SelectionGenerator, format_selection
 from promise_check.workload.user import User
 
 
-def export_random_file(user: User, fleet: Fleet) -> list[Record]:
+def export_random_file(user: User, fleet: Fleet, generate: SelectionGenerator) -> list[Record]:
     """A file that has every field of its events is also recorded as a `Query`."""
-    selection = generate_selection(fleet, user.random)
+    selection = generate(fleet, user.random)
     format_name, read_file = user.random.choice(list(FILE_READERS.items()))
     with TemporaryDirectory() as output_directory:
         path = Path(output_directory) / f"answer.{format_name}"

@@ -3,7 +3,7 @@
 from promise_check.history.answers import Answer, FindingList, Relation
 from promise_check.history.records import Explanation, FindingsRead, Query, Selection
 from promise_check.workload.fleet import Fleet
-from promise_check.workload.selections import format_selection, generate_selection
+from promise_check.workload.selections import SelectionGenerator, format_selection
 from promise_check.workload.user import User
 
 
@@ -12,8 +12,8 @@ def run_query(user: User, selection: Selection, *, is_final: bool = False) -> Qu
     return Query(call, selection, answer, user.name, is_final=is_final)
 
 
-def run_random_query(user: User, fleet: Fleet) -> list[Query]:
-    return [run_query(user, generate_selection(fleet, user.random))]
+def run_random_query(user: User, fleet: Fleet, generate: SelectionGenerator) -> list[Query]:
+    return [run_query(user, generate(fleet, user.random))]
 
 
 def explain_random_pair(user: User, fleet: Fleet) -> list[Explanation]:

@@ -61,6 +61,7 @@ class Robot:
         if site is None:
             self.cluster.run_as_administrator("robot", "retire", self.name)
         else:
+            # Queries may name the robot from now on, so that some of them race with the move.
             self._fleet.robots[site].append(self.name)
             self.cluster.run_as_administrator("robot", "move", self.name, "--site", site)
             self.site = site

@@ -1,12 +1,17 @@
 """Generates selections, and formats them as command-line arguments."""
 
 import time
+from collections.abc import Callable
 from random import Random
+
+from msgspec.structs import replace
 
 from promise_check.history.records import Selection
 from promise_check.history.times import SECOND, format_time
 from promise_check.model.geometry import SITE_SIZE_METRES
 from promise_check.workload.fleet import EVENT_TYPES, SITES, ZONES, Fleet
+
+SelectionGenerator = Callable[[Fleet, Random], Selection]
 
 
 def generate_selection(fleet: Fleet, random: Random) -> Selection:
@@ -31,6 +36,13 @@ def generate_selection(fleet: Fleet, random: Random) -> Selection:
         types=sample_filter(EVENT_TYPES),
         include_system=random.random() < 0.2,
     )
+
+
+def generate_large_selection(fleet: Fleet, random: Random) -> Selection:
+    """Return a window from the run's first seconds to its last ones, with any filter but robots."""
+    start = fleet.messages[0][0].sent + int(random.uniform(-1, 4) * SECOND)
+    end = time.time_ns() + int(random.uniform(-4, 1) * SECOND)
+    return replace(generate_selection(fleet, random), start=start, end=end, robots=())
 
 
 def format_selection(selection: Selection) -> list[str]:
