@@ -50,11 +50,6 @@ pub struct Area<'a> {
 }
 
 impl<'a> Area<'a> {
-    /// Returns whether the area selects every robot.
-    pub fn is_unrestricted(&self) -> bool {
-        self.zones.is_empty() && self.circle.is_none()
-    }
-
     /// Returns the parts that are set: the zones, then the disc.
     pub fn list_regions(&self) -> Vec<Region<'a>> {
         static EMPTY_MAP: ZoneMap = ZoneMap(BTreeMap::new());

@@ -243,7 +243,6 @@ impl ScopedEngine {
                 && remaining_attempts > 0
             {
                 tracing::debug!(cause, "starting a query again");
-                self.0.stats.retried_count.fetch_add(1, Ordering::Relaxed);
                 continue;
             }
             let (answer, output) = result?;

@@ -60,8 +60,6 @@ pub struct QueryStats {
     pub answered_count: AtomicU64,
     /// Those that were refused for overload.
     pub refused_count: AtomicU64,
-    /// Attempts that started again.
-    pub retried_count: AtomicU64,
     /// Bytes of records read from replicas.
     pub read_bytes: AtomicU64,
     /// Records that a query found on one replica and wrote to a quorum.

@@ -9,7 +9,6 @@ pub const ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS: [u64; 10] = [2, 5, 10, 25, 50, 100,
 /// What this node acknowledged as coordinator on one lane.
 #[derive(Debug, Default)]
 pub struct LaneStats {
-    pub segments: AtomicU64,
     pub entries: AtomicU64,
     pub bytes: AtomicU64,
     /// Segments by the time from arrival to acknowledgement. The counts are not cumulative.
@@ -19,7 +18,6 @@ pub struct LaneStats {
 
 impl LaneStats {
     pub(crate) fn count_segment(&self, entry_count: u64, length: usize, latency: Duration) {
-        add(&self.segments, 1);
         add(&self.entries, entry_count);
         add(&self.bytes, length as u64);
         let latency_us = latency.as_micros() as u64;
@@ -40,8 +38,7 @@ pub struct Stats {
     /// Segments refused because of an unregistered key or a quota.
     pub deferred_segments: AtomicU64,
     pub unknown_key_connections: AtomicU64,
-    /// Records that anti-entropy and recovery fetched from peers.
-    pub repaired_segments: AtomicU64,
+    /// The bytes that anti-entropy and recovery fetched from peers.
     pub repaired_bytes: AtomicU64,
 }
 

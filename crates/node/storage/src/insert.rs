@@ -91,8 +91,7 @@ pub(crate) fn insert_records(
     priority: Priority,
 ) -> impl Future<Output = Result<Vec<InsertOutcome>, StoreError>> + Send + use<> {
     let tables = reader.tables.clone();
-    let admission = admit_insert(&tables, priority).inspect_err(|_| _ = tables.disk.counters.refused_inserts.add(1));
-    let submission = admission.map(|()| {
+    let submission = admit_insert(&tables, priority).map(|()| {
         // The records that cannot be decided from memory, with their indexes in the insert.
         let (mut deferred, mut awaits_original) = (Vec::new(), false);
         let (outcomes, mut tickets) = tables.queues.submit(priority, |queued| {
@@ -155,7 +154,6 @@ async fn compare_and_queue(
         return Ok((outcome, tickets));
     };
     reader.tables.wait_for_queued_records().await?;
-    reader.disk.counters.fork_records.add(1);
     let fork = find_conflict(reader, branch, &record).await?;
     Ok((fork.map(Box::new).map_or(outcome, InsertOutcome::Fork), tickets))
 }

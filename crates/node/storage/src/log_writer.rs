@@ -163,7 +163,6 @@ impl LogWriter {
         let mut batch = std::mem::take(&mut self.batch);
         let byte_count = channel.queue.lock().take_frame(&mut batch) as u64;
         let record_count = batch.len() as u64;
-        let entry_count = batch.iter().map(|record| record.block.summary.range.sequences.get_count()).sum();
         let ranges = if self.writer_index == LIVE_WRITER { Vec::new() } else { join_blocks(&mut batch) };
         let (batch, offset) = (Arc::new(batch), log.length);
         let write_frame = || {
@@ -188,7 +187,6 @@ impl LogWriter {
         self.log = Some(log);
         tables.queues.pending_bytes[self.writer_index.min(1)].subtract(byte_count);
         disk.counters.inserted_records.add(record_count);
-        disk.counters.inserted_entries.add(entry_count);
         disk.counters.inserted_bytes.add(byte_count);
         disk.counters.commit_count.add(1);
         channel.progress.send_modify(|count| *count += record_count);

@@ -31,15 +31,11 @@ pub struct StoreStats {
     /// Free space on the disk, at most a second old.
     pub available_bytes: u64,
     pub file_count: u64,
-    pub stream_count: u64,
     /// Bytes that were accepted and are not yet durable.
     pub pending_bytes: u64,
     pub inserted_records: u64,
-    pub inserted_entries: u64,
     pub inserted_bytes: u64,
     pub duplicate_records: u64,
-    pub fork_records: u64,
-    pub refused_inserts: u64,
     /// Syncs of logs and bulk files.
     pub commit_count: u64,
     /// Write-ahead logs that became data files, because the disk was too slow to rewrite them.
@@ -55,11 +51,8 @@ pub struct StoreStats {
 pub(crate) struct Counters {
     pub available_bytes: Counter,
     pub inserted_records: Counter,
-    pub inserted_entries: Counter,
     pub inserted_bytes: Counter,
     pub duplicate_records: Counter,
-    pub fork_records: Counter,
-    pub refused_inserts: Counter,
     pub commit_count: Counter,
     pub kept_log_count: Counter,
     pub scrubbed_bytes: Counter,

@@ -211,10 +211,6 @@ impl Streams {
         results
     }
 
-    pub fn count_streams(&self) -> usize {
-        self.partitions.iter().map(|partition| partition.lock().streams.len()).sum()
-    }
-
     pub fn get_durable_ranges(&self, key: &StreamKey) -> StreamRanges {
         let partition = self.partitions[get_partition_index(key.robot)].lock();
         partition.find_index(key).map(|index| partition.streams[index as usize].durable.clone()).unwrap_or_default()

@@ -21,14 +21,10 @@ use crate::sequencer::Inbox;
 /// The counters of one node.
 #[derive(Debug, Default)]
 pub struct Stats {
-    /// Shard trees that this node built and the log accepted.
-    pub tree_count: AtomicU64,
-    /// The leaves of those trees.
+    /// The leaves of the shard trees that this node built and the log accepted.
     pub leaf_count: AtomicU64,
     /// The longest time from the receipt of a segment to the checkpoint of its tree, in milliseconds.
     pub max_delay_ms: AtomicU64,
-    /// Rounds that this node appended to the log.
-    pub round_count: AtomicU64,
     /// Bytes of the records that this node saved, before compression.
     pub record_bytes: AtomicU64,
     /// Requests to witnesses and timestamp authorities that failed or were refused.

@@ -4,7 +4,6 @@
 //! sign only committed heads, so two nodes that both believe to lead cannot sign two views.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -117,7 +116,6 @@ async fn append_round(context: &Context, shard: ShardId, sequencer: &mut Sequenc
     let save_round = |round| context.save_record(shard, &state.transparency.rounds, round);
     if let Some(command) = sequencer.prepare_round(&context.platform, &state, time_ns, inbox, save_round).await? {
         context.control.propose(command).await?;
-        context.stats.round_count.fetch_add(1, Ordering::Relaxed);
     }
     Ok(())
 }

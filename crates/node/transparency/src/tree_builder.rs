@@ -146,7 +146,6 @@ impl TreeBuilder {
         let (root, tree) = context.platform.run_blocking(WorkClass::Reserved, move || (tree.get_root(), tree)).await;
         let address = context.save_record(self.shard, &history, tree).await?;
         if self.commit_tree(Submission { previous: history.get_latest(), address, root }).await {
-            context.stats.tree_count.fetch_add(1, Ordering::Relaxed);
             context.stats.leaf_count.fetch_add(leaf_count as u64, Ordering::Relaxed);
             let delay_ns = context.platform.clock.get_wall_time().saturating_sub(first_receipt).max(0);
             context.stats.max_delay_ms.fetch_max(delay_ns as u64 / 1_000_000, Ordering::Relaxed);

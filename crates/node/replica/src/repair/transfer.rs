@@ -100,7 +100,6 @@ impl Context {
             spans = remaining.map_err(TransferError::Peer)?;
             let records =
                 StoredRecord::parse_all(&attachment).map_err(|error| TransferError::Peer(error.to_string()))?;
-            stats::add(&self.stats.repaired_segments, records.len() as u64);
             stats::add(&self.stats.repaired_bytes, attachment.len() as u64);
             has_new_record |=
                 self.insert_copies(records).await?.iter().any(|outcome| !matches!(outcome, InsertOutcome::Duplicate));
