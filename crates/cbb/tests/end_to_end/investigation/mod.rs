@@ -3,6 +3,7 @@
 mod coverage;
 mod diff;
 mod explain;
+mod late_fork;
 mod limits;
 mod location;
 mod parts;
