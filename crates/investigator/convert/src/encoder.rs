@@ -29,6 +29,7 @@ pub enum ExportError {
 /// Encodes one answer as a stream, in parts, so that memory does not grow with the file.
 ///
 /// The parts of [`split_into_parts`] may be encoded in parallel, and are then appended in order.
+/// With `NEEDS_LINKING`, they are linked in order and then compressed in parallel between those steps.
 /// The file is the concatenation of what `append_part` and `finish_file` return.
 pub trait FileEncoder: Send + Sync + Sized + 'static {
     /// The encoded events of one part.
@@ -37,12 +38,24 @@ pub trait FileEncoder: Send + Sync + Sized + 'static {
     type Writer: Send + 'static;
     /// The approximate uncompressed size of a part.
     const PART_BYTES: usize;
+    /// Whether a part's compressed bytes depend on the parts before it.
+    const NEEDS_LINKING: bool = false;
 
     /// Prepares the encoding of `answer`, which `encode_part` must also get.
     fn start_file(answer: &Answer) -> Result<(Self, Self::Writer), ExportError>;
 
     /// Encodes the listed events at `positions`.
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<Self::Part, ExportError>;
+
+    /// Adds to the next part what depends on the parts before it.
+    fn link_part(&self, part: Self::Part) -> Result<Self::Part, ExportError> {
+        Ok(part)
+    }
+
+    /// Compresses a linked part.
+    fn compress_part(part: Self::Part) -> Result<Self::Part, ExportError> {
+        Ok(part)
+    }
 
     /// Appends the next part, and returns the next bytes of the file.
     fn append_part(writer: &mut Self::Writer, part: Self::Part) -> Result<Vec<u8>, ExportError>;

@@ -3,6 +3,7 @@
 mod causal_time;
 mod csv_file;
 mod encoder;
+mod mcap_container;
 mod mcap_file;
 mod parquet_file;
 mod perfetto_file;

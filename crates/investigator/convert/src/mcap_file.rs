@@ -7,16 +7,15 @@ use std::sync::Arc;
 use cbb_evidence::{Answer, Event};
 use cbb_format::{ChainId, ChannelSchema, OriginalTimes, SchemaDefinition};
 use cbb_spill::SpillVec;
-use mcap::records::{MessageHeader, Metadata};
-use mcap::write::NoSeek;
+use mcap::records::MessageHeader;
+use parking_lot::Mutex;
 
 use crate::causal_time::assign_causal_times;
-use crate::encoder::{COVERAGE_KEY, SharedBuffer, encode_coverage};
+use crate::encoder::{COVERAGE_KEY, encode_coverage};
+use crate::mcap_container::{ChannelRegistry, Chunk, Container, Definitions};
 use crate::ros1_message::Ros1Converter;
 use crate::ros2_profile::{TopicNames, Wrapper, is_ros2_channel};
 use crate::{ExportError, FileEncoder};
-
-const CHUNK_BYTES: u64 = 1 << 20;
 
 /// Writes the `ros2` profile, in which every payload is CDR.
 pub type McapEncoder = Encoder<true>;
@@ -31,6 +30,9 @@ pub struct Encoder<const IS_ROS2: bool> {
     /// The schema entries by chain, described event type and sequence number.
     schemas: HashMap<ChainId, HashMap<String, SchemaVersions>>,
     has_several_robots: bool,
+    registry: Arc<Mutex<ChannelRegistry>>,
+    /// Used in the `ros2` profile.
+    topic_names: Mutex<TopicNames>,
 }
 
 type SchemaVersions = BTreeMap<u64, Option<Arc<SchemaEntry>>>;
@@ -63,14 +65,12 @@ impl SchemaEntry {
 
 /// The file that messages are appended to.
 pub struct McapWriter {
-    file: mcap::Writer<NoSeek<SharedBuffer>>,
-    output: SharedBuffer,
-    /// Present in the `ros2` profile.
-    topic_names: Option<TopicNames>,
+    container: Container,
+    registry: Arc<Mutex<ChannelRegistry>>,
     redacted_count: usize,
 }
 
-/// The messages of one part.
+/// The messages of one part, which become one chunk.
 #[derive(Default)]
 pub struct McapPart {
     /// The distinct channels of `messages`, each with its topic.
@@ -78,6 +78,11 @@ pub struct McapPart {
     /// For each message: its index in `channels`, its header without the channel, and its range in `payloads`.
     messages: Vec<(usize, MessageHeader, Range<usize>)>,
     payloads: Vec<u8>,
+    /// Linking replaces `channels` with their ids, and the records of those that no earlier part has.
+    channel_ids: Vec<u16>,
+    definitions: Definitions,
+    /// Compression replaces all of the above with this, unless there is no message.
+    chunk: Option<Chunk>,
     redacted_count: usize,
 }
 
@@ -95,6 +100,7 @@ impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
     type Part = McapPart;
     type Writer = McapWriter;
     const PART_BYTES: usize = 2 << 20;
+    const NEEDS_LINKING: bool = true;
 
     fn start_file(answer: &Answer) -> Result<(Self, McapWriter), ExportError> {
         let mut robots = answer.events().map(|event| event.robot());
@@ -102,19 +108,11 @@ impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
         let mut encoder = Self { has_several_robots, log_times: assign_causal_times(answer, 1), ..Self::default() };
         encoder.load_schemas(answer)?;
 
-        let output = SharedBuffer::default();
-        let mut file = mcap::WriteOptions::new()
-            .profile(if IS_ROS2 { "ros2" } else { "" })
-            .library(concat!("cbb ", env!("CARGO_PKG_VERSION")))
-            .disable_seeking(true)
-            .chunk_size(Some(CHUNK_BYTES))
-            .compression_level(1)
-            .compression_threads(0)
-            .create(NoSeek::new(output.clone()))?;
-        let metadata = BTreeMap::from([("json".to_owned(), encode_coverage(answer))]);
-        file.write_metadata(&Metadata { name: COVERAGE_KEY.into(), metadata })?;
-        let topic_names = IS_ROS2.then(TopicNames::default);
-        Ok((encoder, McapWriter { file, output, topic_names, redacted_count: 0 }))
+        let mut container =
+            Container::new(if IS_ROS2 { "ros2" } else { "" }, concat!("cbb ", env!("CARGO_PKG_VERSION")));
+        container.append_metadata(COVERAGE_KEY, "json", encode_coverage(answer));
+        let registry = encoder.registry.clone();
+        Ok((encoder, McapWriter { container, registry, redacted_count: 0 }))
     }
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<McapPart, ExportError> {
@@ -158,36 +156,37 @@ impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
         Ok(part)
     }
 
-    fn append_part(writer: &mut McapWriter, part: McapPart) -> Result<Vec<u8>, ExportError> {
-        // The file returns the existing id for a schema or channel that it already has.
-        let mut channel_ids = Vec::with_capacity(part.channels.len());
-        for (topic, channel) in &part.channels {
-            let schema_id = match &channel.schema {
-                Some(schema) => writer.file.add_schema(&schema.name, &schema.encoding, &schema.data)?,
-                None => 0,
-            };
-            channel_ids.push(writer.file.add_channel(
-                schema_id,
-                writer.topic_names.as_mut().map_or(topic, |names| names.assign_name(topic, channel)),
-                &channel.message_encoding,
-                &channel.metadata,
-            )?);
+    fn link_part(&self, mut part: McapPart) -> Result<McapPart, ExportError> {
+        let (mut registry, mut topic_names) = (self.registry.lock(), self.topic_names.lock());
+        for (topic, channel) in part.channels.drain(..) {
+            let topic = if IS_ROS2 { topic_names.assign_name(&topic, &channel) } else { &topic };
+            part.channel_ids.push(registry.assign_id(topic, channel, &mut part.definitions)?);
         }
-        for (channel_index, header, range) in part.messages {
-            let header = MessageHeader { channel_id: channel_ids[channel_index], ..header };
-            writer.file.write_to_known_channel(&header, &part.payloads[range])?;
+        Ok(part)
+    }
+
+    fn compress_part(part: McapPart) -> Result<McapPart, ExportError> {
+        let McapPart { messages, payloads, channel_ids, definitions, redacted_count, .. } = part;
+        let messages = messages.into_iter().map(|(channel_index, header, range)| {
+            (MessageHeader { channel_id: channel_ids[channel_index], ..header }, &payloads[range])
+        });
+        let chunk = (messages.len() > 0).then(|| Chunk::compress(definitions, messages, payloads.len())).transpose()?;
+        Ok(McapPart { chunk, redacted_count, ..McapPart::default() })
+    }
+
+    fn append_part(writer: &mut McapWriter, part: McapPart) -> Result<Vec<u8>, ExportError> {
+        if let Some(chunk) = part.chunk {
+            writer.container.append_chunk(chunk);
         }
         writer.redacted_count += part.redacted_count;
-        Ok(writer.output.take_bytes())
+        Ok(writer.container.take_bytes())
     }
 
     fn finish_file(mut writer: McapWriter) -> Result<Vec<u8>, ExportError> {
         if writer.redacted_count > 0 {
-            let metadata = BTreeMap::from([("omitted_event_count".to_owned(), writer.redacted_count.to_string())]);
-            writer.file.write_metadata(&Metadata { name: "cbb.redaction".into(), metadata })?;
+            writer.container.append_metadata("cbb.redaction", "omitted_event_count", writer.redacted_count.to_string());
         }
-        writer.file.finish()?;
-        Ok(writer.output.take_bytes())
+        Ok(writer.container.finish(&writer.registry.lock()))
     }
 }
 

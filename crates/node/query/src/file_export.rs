@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::response::Body;
 
-/// The most parts of one response that are being encoded or wait to be sent.
+/// The most parts of one response that are in one parallel step or wait for the next step.
 const MAX_CONCURRENT_PARTS: usize = 8;
 
 /// Encodes an answer with `E` on the query pool of `platform`.
@@ -28,11 +28,22 @@ where
         };
         let ((encoder, writer), ranges) = platform.run_blocking(WorkClass::Query, prepare).await?;
         let (encoder, part_platform) = (Arc::new(encoder), platform.clone());
+        let linker = encoder.clone();
         let encode_part = move |positions| {
             let (encoder, answer) = (encoder.clone(), answer.clone());
             part_platform.run_blocking(WorkClass::Query, move || encoder.encode_part((*answer).as_ref(), positions))
         };
-        let parts = stream::iter(ranges).map(encode_part).buffered(MAX_CONCURRENT_PARTS).boxed();
+        let mut parts = stream::iter(ranges).map(encode_part).buffered(MAX_CONCURRENT_PARTS).boxed();
+        if E::NEEDS_LINKING {
+            let (link_platform, compression_platform) = (platform.clone(), platform.clone());
+            let link_part = move |part| {
+                let linker = linker.clone();
+                link_platform.run_blocking(WorkClass::Query, move || linker.link_part(part))
+            };
+            let compress_part =
+                move |part| compression_platform.run_blocking(WorkClass::Query, || E::compress_part(part));
+            parts = parts.and_then(link_part).map_ok(compress_part).try_buffered(MAX_CONCURRENT_PARTS).boxed();
+        }
         Ok::<_, ExportError>(stream::try_unfold(Some((parts, writer, platform)), |state| async move {
             let Some((mut parts, mut writer, platform)) = state else {
                 return Ok::<_, ExportError>(None);
