@@ -18,37 +18,6 @@ const MAX_PAYLOAD_TEXT_BYTES: usize = 32_000;
 /// A spreadsheet whose delimiter is not the comma ignores this file's quotes, and starts a cell after these.
 const SEPARATORS: [char; 4] = [';', '\t', '\r', '\n'];
 const FORMULA_STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
-/// The words that a spreadsheet accepts inside a number, a date or a time.
-const VALUE_WORDS: [&str; 28] = [
-    "e",
-    "t",
-    "am",
-    "pm",
-    "jan",
-    "january",
-    "feb",
-    "february",
-    "mar",
-    "march",
-    "apr",
-    "april",
-    "may",
-    "jun",
-    "june",
-    "jul",
-    "july",
-    "aug",
-    "august",
-    "sep",
-    "sept",
-    "september",
-    "oct",
-    "october",
-    "nov",
-    "november",
-    "dec",
-    "december",
-];
 
 /// Writes RFC 4180 CSV with one row per event. The format has no room for the coverage.
 pub struct CsvEncoder;
@@ -107,7 +76,7 @@ impl RowWriter {
         self.push_text(event.zone().unwrap_or_default());
         self.push_time(0, event.interval().earliest);
         self.push_time(1, event.interval().latest);
-        self.push_text(event.time_basis().as_str());
+        self.push_plain(event.time_basis().as_str().as_bytes());
         self.push_time(2, event.wall_time());
         for is_set in [
             event.is_saved(),
@@ -162,6 +131,9 @@ impl RowWriter {
     }
 
     fn push_text(&mut self, text: &str) {
+        if text.is_empty() {
+            return self.output.push(b',');
+        }
         let escaped = escape_formulas(text);
         append_quoted(escaped.as_bytes(), needs_apostrophe(text) && !escaped.starts_with('\''), &mut self.output);
     }
@@ -184,9 +156,8 @@ impl RowWriter {
     }
 
     fn push_json(&mut self, value: Option<impl serde::Serialize>) {
-        if let Some(value) = value {
-            serde_json::to_writer(&mut self.cell, &value).expect("writing to a Vec cannot fail");
-        }
+        let Some(value) = value else { return self.output.push(b',') };
+        serde_json::to_writer(&mut self.cell, &value).expect("writing to a Vec cannot fail");
         self.push_json_cell();
     }
 }
@@ -196,13 +167,18 @@ fn append_quoted(text: &[u8], has_apostrophe: bool, output: &mut Vec<u8>) {
     let needs_quotes = text.iter().fold(false, |is_found, byte| is_found | matches!(byte, b',' | b'"' | b'\r' | b'\n'));
     output.extend(needs_quotes.then_some(b'"'));
     output.extend(has_apostrophe.then_some(b'\''));
-    let mut start = 0;
-    for quote_index in memchr::memchr_iter(b'"', if needs_quotes { text } else { &[] }) {
-        // The next piece starts with the same quote, which doubles it.
-        output.extend_from_slice(&text[start..=quote_index]);
-        start = quote_index;
+    if needs_quotes {
+        // Quotes are too frequent in JSON for a search. Skipping a byte of this fill doubles one without a branch.
+        let mut end = output.len();
+        output.resize(end + 2 * text.len(), b'"');
+        for &byte in text {
+            output[end] = byte;
+            end += 1 + usize::from(byte == b'"');
+        }
+        output.truncate(end);
+    } else {
+        output.extend_from_slice(text);
     }
-    output.extend_from_slice(&text[start..]);
     output.extend_from_slice(if needs_quotes { b"\"," } else { b"," });
 }
 
@@ -230,10 +206,20 @@ fn needs_apostrophe(text: &str) -> bool {
         Some(_) if ["true", "false"].iter().any(|word| text.eq_ignore_ascii_case(word)) => true,
         Some(_) => {
             let mut words = text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
-            words.all(|word| VALUE_WORDS.iter().any(|value_word| word.eq_ignore_ascii_case(value_word)))
-                && text.contains(char::is_numeric)
+            words.all(is_value_word) && text.contains(char::is_numeric)
         }
     }
+}
+
+/// Returns whether a spreadsheet accepts `word` inside a number, a date or a time.
+fn is_value_word(word: &str) -> bool {
+    let mut buffer = [0; "september".len()];
+    let Some(lowercase) = buffer.get_mut(..word.len()) else { return false };
+    lowercase.iter_mut().zip(word.bytes()).for_each(|(output, byte)| *output = byte.to_ascii_lowercase());
+    matches!(&*lowercase, b"e" | b"t" | b"am" | b"pm" | b"jan" | b"january" | b"feb" | b"february" | b"mar" | b"march")
+        || matches!(&*lowercase, b"apr" | b"april" | b"may" | b"jun" | b"june" | b"jul" | b"july" | b"aug" | b"august")
+        || matches!(&*lowercase, b"sep" | b"sept" | b"september" | b"oct" | b"october" | b"nov" | b"november")
+        || matches!(&*lowercase, b"dec" | b"december")
 }
 
 #[cfg(test)]
