@@ -30,6 +30,7 @@ answer into parts of 1 to 4 MiB, encode eight at a time and append them in order
   recording. The prefix is used only if the file has several robots.
 - **MCAP speed.** The library's writer compresses on one thread, which makes MCAP about twice as slow as the other
   formats. Writing chunks and indexes ourselves would fix that, and did not seem worth a second MCAP writer.
+  It was built later (`parallel-mcap.md`).
 - **CSV coverage.** Extra rows or comment lines would corrupt counts in every reader, so it goes beside the file.
   It must come from the same answer as the rows, hence `summary_line` in the API rather than a second request.
 - **CSV text.** Quoting does not stop a spreadsheet from evaluating `=1+1` or turning `3-4` into a date; an
