@@ -31,11 +31,15 @@ Every failure was a bundle of a robot that had just forked.
 
 The simulation has no witness and no archive.
 
-## Open: intervals before a fork is found
+## Intervals before a fork is found
 
 Two of 3,870 seeds failed with an event that is dated up to 5 s early. A robot has just booted from an old image, and no fork is
 found yet. The evidence has new entries, then a hole, then later sequence numbers of the old branch. They are linked into one
 branch, so the old entries' times bound the new ones from above. One dump had entry 135 of boot 4 before entry 154 of boot 3.
 
-A decreasing boot number would reveal that case, but not the other one, where the old branch had restarted too. Carrying no bound across a
-hole would fix both. It widens the intervals of every backlog and changes both verifiers, and it was not built.
+Carrying no bound across any hole would widen the intervals of every backlog. The first attempt instead computed the times of both sides
+apart where the boot or the `hlc` decreases. That fixed seed 1887, but seed 740 then failed on order: the list still had the new branch before the old.
+Linking already started a new branch at such a hole if it had expired. It now does so at every hole, which removed code, and both seeds pass.
+
+A new branch without an anchor, whose old branch had restarted too, leaves neither sign. Its evidence is then that of an honest
+robot with a backlog.

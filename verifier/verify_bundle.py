@@ -1079,10 +1079,7 @@ def choose_branch(
         if entry.entry_class != SEALED:
             ancestors = trunk.get_entries_through(entry.sequence - 2)
         elif (last := trunk.entries[-1]).sequence + 1 < entry.sequence:
-            is_expired = has_defect(
-                robot, entry.chain, "expired", last.sequence + 1, entry.sequence - 1
-            )
-            if version == 1 or not is_expired or (entry.boot >= last.boot and entry.hlc > last.hlc):
+            if version == 1 or (entry.boot >= last.boot and entry.hlc > last.hlc):
                 return trunk
     return Branch(entry.chain, entry.entry_class, ancestors)
 

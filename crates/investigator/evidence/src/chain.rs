@@ -5,8 +5,8 @@ use cbb_format::system::SystemEvent;
 use cbb_format::{ChainId, Hash, Header, SequenceRange, SequenceSet, StreamClass};
 use cbb_spill::SpillVec;
 
+use crate::BundleVersion;
 use crate::segment::LoadedSegment;
-use crate::{BundleVersion, Reason, RobotRecord};
 
 /// The limit on the branches of one chain. Linking takes time in proportion to their number.
 pub(crate) const MAX_BRANCHES: usize = 4096;
@@ -105,11 +105,7 @@ pub(crate) fn find_entry(
 /// Returns the branches of `segments`, without timelines, or `None` if there are too many.
 ///
 /// The result does not depend on the order of `segments`.
-pub(crate) fn link_segments(
-    segments: &[LoadedSegment],
-    record: &RobotRecord,
-    version: BundleVersion,
-) -> Option<Vec<Branch>> {
+pub(crate) fn link_segments(segments: &[LoadedSegment], version: BundleVersion) -> Option<Vec<Branch>> {
     let mut parts = SpillVec::with_capacity(segments.len());
     for (index, loaded) in segments.iter().enumerate() {
         let sealed_count = loaded.get_sealed_count();
@@ -130,7 +126,7 @@ pub(crate) fn link_segments(
         )
     });
 
-    let mut linker = Linker { segments, record, version, branches: Vec::new() };
+    let mut linker = Linker { segments, version, branches: Vec::new() };
     for (class, segment_index, rows) in parts {
         let mut current = None;
         for row in rows {
@@ -147,7 +143,6 @@ pub(crate) fn link_segments(
 
 struct Linker<'a> {
     segments: &'a [LoadedSegment],
-    record: &'a RobotRecord,
     version: BundleVersion,
     branches: Vec<Branch>,
 }
@@ -203,11 +198,10 @@ impl Linker<'_> {
                     let earlier_count = trunk.entries.partition_point(|entry| entry.sequence + 1 < sequence);
                     parent = earlier_count.checked_sub(1).map(|index| Position { branch: trunk_index, index });
                 } else if trunk.get_last_sequence() + 1 < sequence {
-                    // The entries that would show a fork can have expired. Then only the clocks show it.
+                    // The entries that would show a fork can be missing or expired. Then only the clocks show it.
                     let last = trunk.locations[trunk.locations.len() - 1];
                     let last = self.segments[last.segment as usize].decoded.get_header(last.row as usize);
-                    let is_expired = self.record.has_defect(chain, Reason::Expired, last.sequence + 1..=sequence - 1);
-                    if !is_expired || self.version == BundleVersion::V1 || (boot >= last.boot && hlc > last.hlc) {
+                    if self.version == BundleVersion::V1 || (boot >= last.boot && hlc > last.hlc) {
                         return trunk_index;
                     }
                 }

@@ -241,8 +241,10 @@ impl DecodedRobot {
     }
 
     pub(crate) fn relink(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
-        self.branches = link_segments(&self.segments, &self.record, header.version).ok_or_else(|| {
-            EvidenceError::LimitExceeded { robot: self.record.name.clone(), field: "branches", limit: MAX_BRANCHES }
+        self.branches = link_segments(&self.segments, header.version).ok_or_else(|| EvidenceError::LimitExceeded {
+            robot: self.record.name.clone(),
+            field: "branches",
+            limit: MAX_BRANCHES,
         })?;
         for (chain, skipped) in &self.skipped {
             let is_sealed = |branch: &&mut Branch| (branch.chain, branch.class) == (*chain, StreamClass::Sealed);

@@ -57,3 +57,25 @@ fn expired_hole_hides_neither_a_branch_nor_the_cause_of_a_missing_target() {
     assert_eq!(Vec::from_iter(statuses), [CitationStatus::Expired, CitationStatus::Resolved]);
     assert!(!answer.get_robots().iter().any(|robot| robot.has_clock_anomaly()), "the branches were joined");
 }
+
+#[test]
+fn hole_does_not_join_a_restored_robot_to_the_rest_of_its_old_branch() {
+    let mut door = Robot::start("door");
+    door.seal();
+    let mut restored = door.clone();
+    for time in 200..220 {
+        door.record(at(time), Input::new("tick"));
+    }
+    door.seal();
+    door.segments.clear();
+    door.anchor(at(300));
+    door.record(at(400), Input::new("head"));
+    door.seal();
+    restored.boot(at(9900));
+    restored.record(at(10_000), Input::new("collision"));
+    restored.seal();
+    door.segments.splice(..0, restored.segments);
+    let answer = verify(&export(&[door], select(0, 11_000)), 0).unwrap().answer;
+    let collision = answer.events().find(|event| event.event_type() == "collision").unwrap();
+    assert!(collision.interval().latest >= at(10_000), "the old branch dated the new one");
+}
