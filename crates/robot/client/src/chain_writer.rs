@@ -88,6 +88,8 @@ pub(crate) struct ChainWriter {
     closed_segments: Vec<ClosedSegment>,
     /// The size of the closed segments that are not yet durable, including those being written.
     closed_bytes: u64,
+    /// Whether an urgent event was recorded since the closed segments were last taken.
+    has_urgent_event: bool,
 
     spool_limit_bytes: u64,
     refusals: Option<Refusals>,
@@ -129,6 +131,7 @@ impl ChainWriter {
             open_seals: Vec::new(),
             closed_segments: Vec::new(),
             closed_bytes: 0,
+            has_urgent_event: false,
             spool_limit_bytes,
             refusals: None,
             refused_event_count: 0,
@@ -188,6 +191,7 @@ impl ChainWriter {
         self.append_deferred_entries();
         let token = self.append_event(event);
         if event.urgent {
+            self.has_urgent_event = true;
             self.seal_head();
         }
         if !omissions.is_empty() {
@@ -491,7 +495,12 @@ impl ChainWriter {
 
     /// Returns the closed segments. The caller reports each with [`ChainWriter::mark_durable`].
     pub fn take_closed_segments(&mut self) -> Vec<ClosedSegment> {
+        self.has_urgent_event = false;
         std::mem::take(&mut self.closed_segments)
+    }
+
+    pub fn has_urgent_event(&self) -> bool {
+        self.has_urgent_event
     }
 
     pub fn mark_durable(&mut self, descriptor: &SegmentDescriptor) {

@@ -13,10 +13,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::chain_writer::{ClosedSegment, recycle_builder};
 use crate::shared::Shared;
-use crate::spool::{EncodedSegment, SEGMENT_TARGET_BYTES, SpoolDirectory, SpoolWriter};
+use crate::spool::{EncodedSegment, LivePriority, SEGMENT_TARGET_BYTES, SpoolDirectory, SpoolWriter};
 
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// More than this at once is a burst, which gains nothing from being expedited.
+/// More than this at once is a burst, which is expedited only if it has an urgent event.
 const MAX_EXPEDITED_BYTES: u64 = 64 << 10;
 
 /// Idle robots send their heartbeats at this many instants per interval. A node then wakes and syncs once
@@ -43,7 +43,7 @@ struct Schedule {
 }
 
 enum Work {
-    Segments { segments: Vec<ClosedSegment>, is_expedited: bool },
+    Segments { segments: Vec<ClosedSegment>, priority: LivePriority },
     Tail(EncodedSegment),
 }
 
@@ -59,7 +59,13 @@ impl Schedule {
             self.seal_at = now + seal_interval;
             self.tail_at = options.get_tail_interval().map(|_| now);
         }
-        let is_expedited = chain.is_seal_due() && chain.get_unwritten_bytes() < MAX_EXPEDITED_BYTES;
+        let priority = if chain.has_urgent_event() {
+            LivePriority::Urgent
+        } else if chain.is_seal_due() && chain.get_unwritten_bytes() < MAX_EXPEDITED_BYTES {
+            LivePriority::Expedited
+        } else {
+            LivePriority::Normal
+        };
         let mut is_period_over = now >= self.seal_at;
         if is_period_over && self.is_idle {
             chain.record_idle_heartbeat(recording.spool_bytes);
@@ -73,7 +79,7 @@ impl Schedule {
         }
         if is_period_over || chain.is_seal_due() || recording.should_stop_writer {
             chain.close_segment();
-            return Some(Work::Segments { segments: chain.take_closed_segments(), is_expedited });
+            return Some(Work::Segments { segments: chain.take_closed_segments(), priority });
         }
         if self.tail_at.is_some_and(|tail_at| now >= tail_at) {
             self.tail_at = options.get_tail_interval().map(|interval| now + interval);
@@ -183,7 +189,7 @@ impl Writer {
         self.should_stop = shared.recording.lock().should_stop_writer;
         match self.schedule.take_work(shared, now) {
             Some(Work::Tail(_)) | None if !self.unwritten.is_empty() => {
-                Some(Work::Segments { segments: Vec::new(), is_expedited: false })
+                Some(Work::Segments { segments: Vec::new(), priority: LivePriority::Normal })
             }
             work => work,
         }
@@ -191,8 +197,8 @@ impl Writer {
 
     fn perform_work(&mut self, shared: &Shared, work: Work, now: Instant) {
         match work {
-            Work::Segments { segments, is_expedited } => {
-                write_segments(shared, self, segments, is_expedited, self.should_stop, now)
+            Work::Segments { segments, priority } => {
+                write_segments(shared, self, segments, priority, self.should_stop, now)
             }
             // The next seal writes the same entries, and reports a failing disk.
             Work::Tail(tail) => drop(self.writer.write_tail(&tail, shared.config.options.sync_tail)),
@@ -205,7 +211,7 @@ fn write_segments(
     shared: &Shared,
     disk: &mut Writer,
     segments: Vec<ClosedSegment>,
-    is_expedited: bool,
+    priority: LivePriority,
     is_last_write: bool,
     now: Instant,
 ) {
@@ -232,7 +238,7 @@ fn write_segments(
     if let Ok(Some((file, length, frames))) = &result {
         uplink.index.add_frames(*file, *length, frames.clone());
         for (frame, segment) in frames.iter().zip(&disk.unwritten) {
-            uplink.index.queue_live(*file, frame, segment.bytes.clone(), is_expedited, now);
+            uplink.index.queue_live(*file, frame, segment.bytes.clone(), priority, now);
         }
     }
     uplink.index.expire_live_segments(now);

@@ -9,7 +9,7 @@ use cbb_protocol::robot::Holdings;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::live_queue::LiveQueue;
+use super::live_queue::{LivePriority, LiveQueue};
 use super::merge::MAX_MERGED_BYTES;
 use super::{EncodedSegment, FileName, Frame, SEGMENT_TARGET_BYTES, SegmentDescriptor, SpoolContents};
 
@@ -128,10 +128,10 @@ impl SpoolIndex {
     }
 
     /// Moves a segment that was just added to the live lane.
-    pub fn queue_live(&mut self, file: FileName, frame: &Frame, bytes: Bytes, is_expedited: bool, now: Instant) {
+    pub fn queue_live(&mut self, file: FileName, frame: &Frame, bytes: Bytes, priority: LivePriority, now: Instant) {
         let key = SegmentKey { file, offset: frame.offset };
         self.set_state(key, UploadState::Live);
-        self.live_queue.push_segment(key, EncodedSegment { descriptor: frame.descriptor, bytes }, is_expedited, now);
+        self.live_queue.push_segment(key, EncodedSegment { descriptor: frame.descriptor, bytes }, priority, now);
     }
 
     /// Makes backlog of unsent live segments that are too old or too many.

@@ -10,6 +10,18 @@ use super::{EncodedSegment, SegmentKey};
 /// A segment that has waited this long for the live lane becomes backlog.
 const MAX_LIVE_AGE: Duration = Duration::from_secs(2);
 const MAX_LIVE_BYTES: usize = 4 << 20;
+/// The same limits for urgent segments. They outlast a reconnect, since backlog waits for credit and is sent oldest first.
+const MAX_URGENT_AGE: Duration = Duration::from_secs(60);
+const MAX_URGENT_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LivePriority {
+    Normal,
+    /// Passes a node's throttle.
+    Expedited,
+    /// Also passes the robot's other segments, and stays live when those become backlog.
+    Urgent,
+}
 
 /// Segments that a lane sends together, in the order of recording.
 #[derive(Default)]
@@ -28,7 +40,7 @@ impl SegmentBatch {
 struct LiveSegment {
     key: SegmentKey,
     encoded: EncodedSegment,
-    is_expedited: bool,
+    priority: LivePriority,
     sealed_at: Instant,
     is_in_flight: bool,
     /// The first key of the batch in which a node may have received it. A node recognizes a
@@ -46,9 +58,15 @@ pub(crate) struct LiveQueue {
 }
 
 impl LiveQueue {
-    pub(super) fn push_segment(&mut self, key: SegmentKey, encoded: EncodedSegment, is_expedited: bool, now: Instant) {
+    pub(super) fn push_segment(
+        &mut self,
+        key: SegmentKey,
+        encoded: EncodedSegment,
+        priority: LivePriority,
+        now: Instant,
+    ) {
         self.byte_count += encoded.bytes.len();
-        let segment = LiveSegment { key, encoded, is_expedited, sealed_at: now, is_in_flight: false, batch_key: None };
+        let segment = LiveSegment { key, encoded, priority, sealed_at: now, is_in_flight: false, batch_key: None };
         self.segments.push_back(segment);
     }
 
@@ -66,49 +84,51 @@ impl LiveQueue {
     /// Returns the unsent segments that are too old, or all of them if there are too many.
     pub(super) fn list_expired_keys(&self, now: Instant) -> Vec<SegmentKey> {
         match (self.byte_count > MAX_LIVE_BYTES, self.is_throttled) {
-            (true, _) => self.iter_unsent().map(|segment| segment.key).collect(),
+            (true, _) => Self::list_expirable_keys(self.iter_unsent(), now),
             (false, true) => Vec::new(),
             (false, false) => self.list_old_keys(now),
         }
     }
 
     pub(super) fn list_old_keys(&self, now: Instant) -> Vec<SegmentKey> {
-        self.iter_unsent()
-            .take_while(|segment| now > segment.sealed_at + MAX_LIVE_AGE)
-            .map(|segment| segment.key)
-            .collect()
+        Self::list_expirable_keys(self.iter_unsent().take_while(|segment| now > segment.sealed_at + MAX_LIVE_AGE), now)
+    }
+
+    /// Returns the keys of `segments`, except those of urgent ones within their limits.
+    fn list_expirable_keys<'a>(segments: impl Iterator<Item = &'a LiveSegment>, now: Instant) -> Vec<SegmentKey> {
+        let mut urgent_bytes = 0;
+        let should_expire = |segment: &&LiveSegment| {
+            if segment.priority != LivePriority::Urgent || now > segment.sealed_at + MAX_URGENT_AGE {
+                return true;
+            }
+            urgent_bytes += segment.encoded.bytes.len();
+            urgent_bytes > MAX_URGENT_BYTES
+        };
+        segments.filter(should_expire).map(|segment| segment.key).collect()
     }
 
     fn iter_unsent(&self) -> impl Iterator<Item = &LiveSegment> {
         self.segments.iter().filter(|segment| !segment.is_in_flight)
     }
 
-    /// Returns the oldest unsent segments, until they reach `byte_limit`, and marks them as in flight.
-    pub fn take_batch(&mut self, byte_limit: usize) -> Option<SegmentBatch> {
-        let start = self.segments.iter().position(|segment| !segment.is_in_flight)?;
-        Some(self.take_batch_at(start, byte_limit))
-    }
-
-    /// Returns the oldest unsent segment that is expedited, and marks it as in flight.
-    pub fn take_expedited_segment(&mut self) -> Option<SegmentBatch> {
-        let index = self.segments.iter().position(|segment| !segment.is_in_flight && segment.is_expedited)?;
-        Some(self.take_batch_at(index, 1))
-    }
-
-    fn take_batch_at(&mut self, start: usize, byte_limit: usize) -> SegmentBatch {
+    /// Returns the oldest consecutive unsent segments of `priority`, until they reach `byte_limit`, and marks them as
+    /// in flight. A batch has one priority, or all of it would pass a node's throttle with one expedited segment.
+    pub fn take_batch(&mut self, priority: LivePriority, byte_limit: usize) -> Option<SegmentBatch> {
+        let is_candidate = |segment: &LiveSegment| !segment.is_in_flight && segment.priority == priority;
+        let start = self.segments.iter().position(is_candidate)?;
         let LiveSegment { key: first_key, batch_key, .. } = self.segments[start];
-        let (mut batch, mut byte_count) = (SegmentBatch::default(), 0);
+        let is_expedited = priority != LivePriority::Normal;
+        let (mut batch, mut byte_count) = (SegmentBatch { is_expedited, ..Default::default() }, 0);
         for segment in self.segments.range_mut(start..) {
-            if segment.is_in_flight || segment.batch_key != batch_key || byte_count >= byte_limit {
+            if !is_candidate(segment) || segment.batch_key != batch_key || byte_count >= byte_limit {
                 break;
             }
             (segment.is_in_flight, segment.batch_key) = (true, Some(first_key));
             byte_count += segment.encoded.bytes.len();
             batch.keys.push(segment.key);
             batch.segments.push(segment.encoded.clone());
-            batch.is_expedited |= segment.is_expedited;
         }
-        batch
+        Some(batch)
     }
 
     /// Makes each segment for which `should_resend` is true available for sending again.

@@ -24,7 +24,7 @@ use crate::ClientError;
 use crate::config::MIN_SPOOL_LIMIT_BYTES;
 pub(crate) use frame::{EncodedSegment, Frame, SegmentDescriptor};
 pub(crate) use index::{SavedRanges, SegmentKey, SpoolIndex};
-pub(crate) use live_queue::SegmentBatch;
+pub(crate) use live_queue::{LivePriority, SegmentBatch};
 pub(crate) use merge::merge_segments;
 pub(crate) use rebatch::rebatch_file;
 pub(crate) use recovery::{ChainState, SpoolContents};

@@ -14,6 +14,7 @@ use super::connector::{Connector, Demand};
 use super::link::Link;
 use super::pacer::FAST_PROBE_INTERVAL;
 use crate::shared::Shared;
+use crate::spool::LivePriority;
 
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(2);
 /// The delay after a node had no confirmed time.
@@ -44,7 +45,11 @@ const HEDGE_TRANSFER_RATE: f64 = 500e3;
 /// The waits between throttled batches vary by this share, so that robots do not send in step.
 const THROTTLE_JITTER: f64 = 0.5;
 const MAX_UNANSWERED_BYTES: usize = 2 << 20;
-/// A link that is this far behind gets no more segments. They become backlog instead.
+/// Consecutive expedited segments are merged up to this size.
+const MAX_EXPEDITED_BATCH_BYTES: usize = 64 << 10;
+/// An urgent segment is sent up to this limit, which is above the largest batch on top of the limit of the others.
+const MAX_UNANSWERED_URGENT_BYTES: usize = 3 * MAX_UNANSWERED_BYTES;
+/// A link that is this far behind gets only urgent segments. The others become backlog instead.
 const MAX_UNANSWERED_AGE: Duration = Duration::from_secs(5);
 
 /// The smoothed acknowledgement latency and its variation, as in RFC 6298.
@@ -294,21 +299,34 @@ impl LiveLane {
         let (allowed_bytes, mut sent_bytes) =
             (if is_answered && deadline.is_due(batch_at) { batch_bytes } else { 0 }, 0);
         while deadline.is_due(self.shared.pacer.lock().get_live_send_time())
-            && primary.get_unanswered_bytes() < MAX_UNANSWERED_BYTES
-            && (primary.throttle.is_some()
-                || primary.unanswered.front().is_none_or(|oldest| now < oldest.sent_at + MAX_UNANSWERED_AGE))
+            && let unanswered_bytes = primary.get_unanswered_bytes()
+            && unanswered_bytes < MAX_UNANSWERED_URGENT_BYTES
         {
-            let is_allowed = deadline.is_due(primary.retry_at) && sent_bytes < allowed_bytes;
-            let batch = match &mut self.shared.uplink.lock().index.live_queue {
-                queue if is_allowed => queue.take_batch(allowed_bytes - sent_bytes),
-                queue if deadline.is_due(primary.expedited_retry_at) => queue.take_expedited_segment(),
-                _ => None,
+            let has_capacity = unanswered_bytes < MAX_UNANSWERED_BYTES
+                && (primary.throttle.is_some()
+                    || primary.unanswered.front().is_none_or(|oldest| now < oldest.sent_at + MAX_UNANSWERED_AGE));
+            let max_bytes = match has_capacity && deadline.is_due(primary.retry_at) {
+                true => allowed_bytes.saturating_sub(sent_bytes),
+                false => 0,
             };
+            let can_expedite = deadline.is_due(primary.expedited_retry_at);
+            // A node reads a connection in order, and a large frame may wait for its memory.
+            let batch = [
+                (LivePriority::Urgent, MAX_EXPEDITED_BATCH_BYTES, can_expedite),
+                (LivePriority::Expedited, MAX_EXPEDITED_BATCH_BYTES, can_expedite && has_capacity),
+                (LivePriority::Normal, max_bytes, max_bytes > 0),
+            ]
+            .into_iter()
+            .filter(|(_, _, is_allowed)| *is_allowed)
+            .find_map(|(priority, max_bytes, _)| {
+                self.shared.uplink.lock().index.live_queue.take_batch(priority, max_bytes)
+            });
             let Some(batch) = batch else { break };
+            let is_throttled = !batch.is_expedited && primary.throttle.is_some();
             sent_bytes += batch.get_byte_count();
             self.shared.pacer.lock().consume_live_bytes(batch.get_byte_count(), now);
             primary.send_batch(&self.shared, batch, now);
-            if is_allowed && primary.throttle.is_some() {
+            if is_throttled {
                 let jitter = THROTTLE_JITTER * (2.0 * self.shared.platform.generate_random::<f64>() - 1.0);
                 primary.last_batch = (now, (sent_bytes as f64 / batch_bytes as f64).max(1.0) + jitter);
             }
@@ -367,6 +385,10 @@ impl LiveLane {
         self.connector.report_failure(&self.shared, link.node, error, now);
         if slot == 0 {
             self.links.swap(0, 1);
+            // Without the throttle, all that it held would become backlog. The next time answer corrects this.
+            if let Some(primary) = &mut self.links[0] {
+                primary.throttle = link.throttle.or(primary.throttle);
+            }
             self.announce_primary(now);
         }
     }

@@ -46,6 +46,8 @@ pub enum Answer {
 pub struct Store {
     pub entries: BTreeMap<(ChainId, u64), SavedEntry>,
     pub segments: Vec<(Lane, Segment)>,
+    /// The size of all segments that asked to pass the throttle.
+    pub expedited_bytes: usize,
     pub holdings: Vec<Holdings>,
     pub is_forked: bool,
     pub answer: Answer,
@@ -204,7 +206,8 @@ async fn serve_robot(
                     replies.extend(store.windows.get(&public_key).map(|&window| NodeMessage::Prioritize { window }));
                 }
                 RobotMessage::Segment { .. } if store.replicas.iter().all(|replica| replica.id != id) => {}
-                RobotMessage::Segment { .. } => {
+                RobotMessage::Segment { is_expedited } => {
+                    store.expedited_bytes += if is_expedited { frame.attachment.len() } else { 0 };
                     replies.extend(store.answer_segment(frame.attachment, lane, segment_count));
                     segment_count += 1;
                 }

@@ -7,6 +7,7 @@ use cbb_protocol::robot::Throttle;
 use tokio::time::sleep;
 
 use crate::fake_cluster::FakeCluster;
+use crate::fake_network::HostState;
 use crate::fixture::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -70,4 +71,68 @@ async fn sends_only_urgent_events_before_the_answer_to_a_batch() {
     let urgent = robot.record(&Event { urgent: true, ..create_event(b"impact") }).unwrap();
     sleep(Duration::from_millis(5)).await;
     assert!(cluster.lock_store().entries.contains_key(&(machine.chain, urgent.sequence)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_an_urgent_event_first_after_a_reconnect() {
+    let (cluster, machine, robot) = start_throttled_robot(10_000).await;
+    record_for(&robot, 5 * SECOND).await;
+    cluster.set_all_node_states(HostState::Killed);
+    record_for(&robot, 3 * SECOND).await;
+    let urgent = robot.record(&Event { urgent: true, ..create_event(b"impact") }).unwrap();
+    robot.flush().await.unwrap();
+    record_for(&robot, 5 * SECOND).await;
+    let earlier_count = cluster.lock_store().segments.len();
+    cluster.set_all_node_states(HostState::Up);
+    assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+    let store = cluster.lock_store();
+    let (lane, first_segment) = &store.segments[earlier_count];
+    assert_eq!((*lane, first_segment.sequences.last), (Lane::Live, urgent.sequence));
+    store.verify_chain(machine.chain);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_an_urgent_event_as_backlog_after_a_long_outage() {
+    let (cluster, machine, robot) = start_throttled_robot(10_000).await;
+    cluster.set_all_node_states(HostState::Killed);
+    let urgent = robot.record(&Event { urgent: true, ..create_event(b"impact") }).unwrap();
+    record_for(&robot, 70 * SECOND).await;
+    cluster.set_all_node_states(HostState::Up);
+    assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+    assert_eq!(cluster.lock_store().entries[&(machine.chain, urgent.sequence)].lane, Lane::Backlog);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_an_urgent_event_at_once_after_a_burst() {
+    let (cluster, machine, robot) = start_throttled_robot(10_000).await;
+    cluster.lock_store().answer = crate::fake_cluster::Answer::Nothing;
+    record_for(&robot, 5 * SECOND).await;
+    robot.record(&create_event(&[7; 100_000])).unwrap();
+    let urgent = robot.record(&Event { urgent: true, ..create_event(b"impact") }).unwrap();
+    sleep(Duration::from_millis(5)).await;
+    assert!(cluster.lock_store().entries.contains_key(&(machine.chain, urgent.sequence)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn does_not_expedite_the_segments_that_wait_with_a_flushed_one() {
+    let (cluster, _machine, robot) = start_throttled_robot(1 << 20).await;
+    robot.set_upload_paused(true);
+    record_for(&robot, SECOND).await;
+    robot.record(&create_event(b"flushed")).unwrap();
+    robot.flush().await.unwrap();
+    cluster.lock_store().expedited_bytes = 0;
+    robot.set_upload_paused(false);
+    sleep(SECOND).await;
+    let expedited_bytes = cluster.lock_store().expedited_bytes;
+    assert!((1..5000).contains(&expedited_bytes), "expedited_bytes={expedited_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_throttled_segments_live_when_the_primary_connection_closes() {
+    let (cluster, _machine, robot) = start_throttled_robot(10_000).await;
+    record_for(&robot, 10 * SECOND).await;
+    let earlier_lengths = list_segment_lengths(&cluster, Lane::Backlog);
+    cluster.set_node_state(robot.get_status().node.unwrap(), HostState::Killed);
+    record_for(&robot, 10 * SECOND).await;
+    assert_eq!(list_segment_lengths(&cluster, Lane::Backlog), earlier_lengths);
 }
