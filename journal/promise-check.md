@@ -195,6 +195,13 @@ No fix lies between these runs, so the clean ones do not show that a defect is g
 absent payloads, and M. The new builds gave neither of the first two. Seed 202 had 272 answers about an area, with 320 `elsewhere`
 verdicts, and 61 bundles, of which 23 were of one site's users and 9 had a redacted type.
 
+**Uploads just after a revocation** (seeds 399 and 400, each with a cut link) stayed unmarked and gave coverage. A node with a stale
+registry saves them as sealed, and queries mark only receipts more than 200 ms after the revocation, because a receipt is an upper bound.
+In seed 400 the command took 29 ms, and the backlog was acknowledged 113 ms later. A revocation, also that of `--replace`, now returns only when the
+lower bound of the node's time has passed the margin. A smaller margin would mark honest uploads, and waiting for every node would block
+a revocation during a partition. Moves and retirements have no margin, and so no such race. The regression test is
+`revocation_returns_only_after_the_receipt_margin`.
+
 ## Wrong guesses of the check
 
 - It expected every zone name to be accepted. An unknown zone is an error, so the sites now have a map.

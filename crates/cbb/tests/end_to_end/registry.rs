@@ -103,6 +103,24 @@ async fn moved_and_retired_robots_are_expected_only_where_and_when_they_served()
     assert!(list_field(&later["events"], "type").contains(&"after"));
 }
 
+/// Queries do not mark what a node with a stale registry receives in the 200 ms after a revocation.
+#[tokio::test]
+async fn revocation_returns_only_after_the_receipt_margin() {
+    let cluster = TestCluster::start().await;
+    for (name, command) in
+        [("cart", "robot revoke cart"), ("lift", "robot enroll lift --site plant --robot-dir new --replace")]
+    {
+        cluster.run(&format!("robot enroll {name} --site plant --robot-dir {name}")).await.assert_success();
+        cluster.run(command).await.assert_success();
+        let return_time = jiff::Timestamp::now();
+        let list = cluster.run("robot list --format json").await.parse_json();
+        let robot = list["robots"].as_array().unwrap().iter().find(|robot| robot["name"] == name).unwrap();
+        let revocation_time: jiff::Timestamp = robot["keys"][0]["revoked_at"].as_str().unwrap().parse().unwrap();
+        let elapsed = return_time.duration_since(revocation_time);
+        assert!(elapsed.as_millis() >= 200, "`{command}` returned {elapsed:#} after the revocation");
+    }
+}
+
 #[tokio::test]
 async fn replaced_key_is_revoked_and_earlier_data_still_verifies() {
     let cluster = TestCluster::start().await;

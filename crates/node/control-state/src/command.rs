@@ -105,6 +105,15 @@ impl Command {
                 | Self::SetNodeStatus { .. }
         )
     }
+
+    /// Returns the latest time at which the command, or a part of it, revokes a robot's key.
+    pub fn find_revocation_time(&self) -> Option<i64> {
+        match self {
+            Self::RevokeRobotKey { time, .. } => Some(*time),
+            Self::Atomic(commands) => commands.iter().filter_map(Self::find_revocation_time).max(),
+            _ => None,
+        }
+    }
 }
 
 /// The result of an accepted command.

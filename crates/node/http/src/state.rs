@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{Command, ControlState, Outcome};
+use cbb_query::RECEIPT_MARGIN_NS;
 use cbb_server::Node;
 use cbb_server::audit::Act;
 use governor::{DefaultKeyedRateLimiter, Quota};
@@ -18,6 +19,8 @@ use crate::{HttpError, Principal};
 
 /// How long a read waits for the leader before it uses the cached state.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// The longest delay of the response to a revocation. Only a wrong wall clock reaches it.
+const MAX_REVOCATION_DELAY: Duration = Duration::from_secs(2);
 
 /// The state of the router, extracted with `State<AppState>`.
 #[derive(Clone)]
@@ -117,7 +120,20 @@ impl AppState {
     ) -> Result<Outcome, HttpError> {
         ControlState::clone(&*self.get_confirmed_state().await?).apply(command.clone())?;
         self.record_acts(principal, action, acts).await?;
-        Ok(self.node.control.propose(command).await?)
+        let revocation_time = command.find_revocation_time();
+        let outcome = self.node.control.propose(command).await?;
+        if let Some(time) = revocation_time {
+            self.wait_for_receipt_margin(time).await;
+        }
+        Ok(outcome)
+    }
+
+    /// Waits until every new receipt counts as later than `revocation_time`. A node that has not applied
+    /// the revocation saves segments as sealed, and queries can then recognize them only by their receipts.
+    async fn wait_for_receipt_margin(&self, revocation_time: i64) {
+        let now = self.node.replica.get_time_interval().map_or_else(|| self.node.get_wall_time(), |now| now.earliest);
+        let remaining_ns = revocation_time.saturating_add(RECEIPT_MARGIN_NS).saturating_sub(now);
+        tokio::time::sleep(Duration::from_nanos(remaining_ns.try_into().unwrap_or(0)).min(MAX_REVOCATION_DELAY)).await;
     }
 }
 

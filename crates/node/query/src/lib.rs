@@ -83,4 +83,5 @@ pub use options::{QueryOptions, QueryStats};
 pub use parts::PartIssuer;
 pub use render::{JsonLayout, QueryResult, encode_event_list, encode_json};
 pub use response::Body;
+pub use revocation::RECEIPT_MARGIN_NS;
 pub use search::{Search, SearchOutput};

@@ -9,7 +9,7 @@ use cbb_storage::{Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 /// A receipt is an upper bound, so that of a record which preceded a revocation can be this much after it.
-const RECEIPT_MARGIN_NS: i64 = 200_000_000;
+pub const RECEIPT_MARGIN_NS: i64 = 200_000_000;
 
 /// Each revoked key of one robot, and the latest receipt at which its seals give coverage.
 #[derive(Clone, Serialize, Deserialize)]
