@@ -126,6 +126,15 @@ after the lookup and one read of metadata, which matters where a link bounds the
   the code; `node_computes_the_verifiers_bounds_from_anchors_with_slow_replies` fails without the fix, and one run of
   `overload.toml --scale 2` then passed its audit.
 
+### A false `mismatch` past the context budget
+
+The promise check found acknowledged entries of a forked robot cited as `mismatch`. Past the budget, replicas confirm tokens by digest and only
+the causes of urgent and rare events are read. That read was assumed to make no other entry necessary, but it returns every branch's segment at a
+sequence, and segment boundaries differ between branches. So it added entries that contradicted confirmed tokens, and no round followed.
+Now a round follows every read. One token per round would walk staggered segments one at a time, so the first such contradiction reads all targets in
+that chain. Letting `omitted_targets` override the contradiction was rejected: it lists sequences, so a forged token at the sequence of a genuine one would
+be `resolved`. Without a quorum no read rules out another branch, so both verifiers then report `unchecked`. The added round's cost was not measured.
+
 ### Every cause by default?
 
 `--all-context` is the other side, built on the same path. With 10% citing events it took 447 ms and 1.6 core-seconds against 146 ms and 0.48,

@@ -2035,11 +2035,11 @@ def classify_unresolved(citing: Entry, token: Token, cited: Robot | None, header
         index = bisect.bisect_right(branch.entries, token.boot, key=lambda entry: entry.boot)
         restarts = branch.entries[index : index + 1]
         if any(token.durable_count <= entry.sequence <= token.sequence for entry in restarts):
-            return "lost_tail"
+            return "lost_tail" if header.is_fork_absence_confirmed else "unchecked"
     for branch in branches:
         index = bisect.bisect_left(branch.entries, token.sequence, key=lambda entry: entry.sequence)
         if any(entry.sequence == token.sequence for entry in branch.entries[index : index + 1]):
-            return "mismatch"
+            return "mismatch" if header.is_fork_absence_confirmed else "unchecked"
     sequences = header.omitted_targets.get(token.chain, [])
     index = bisect.bisect_left(sequences, token.sequence)
     if sequences[index : index + 1] == [token.sequence]:

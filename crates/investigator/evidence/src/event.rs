@@ -266,9 +266,10 @@ impl<'a> Event<'a> {
             if resolved.status.is_target_absent() && answer.header.omitted_targets.contains(token) {
                 resolved.status = CitationStatus::Resolved;
             }
+            // Without a quorum, a replica that did not answer can hold the target, on any branch.
             let is_absence_known = answer.header.is_fork_absence_confirmed
                 && (resolved.robot.is_some() || answer.header.is_registry_confirmed);
-            if resolved.status == CitationStatus::Pending && !is_absence_known {
+            if !is_absence_known && !matches!(resolved.status, CitationStatus::Resolved | CitationStatus::Expired) {
                 resolved.status = CitationStatus::Unchecked;
             }
             resolved

@@ -4,6 +4,7 @@
 //! every segment of their site, which is ten to twenty times the result. Past a budget, the replicas
 //! confirm the cited tokens from their digests, and the entries are left out (`journal/query-speed.md`).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_evidence::{CitedEntry, MissingTargets, list_missing_targets, list_rare_citations};
@@ -31,6 +32,14 @@ async fn take_new_targets(loader: &mut Loader<'_>) -> Result<MissingTargets, Que
     targets.cited.retain(|token| looked_up.binary_search(token).is_err());
     targets.cited_by_urgent.retain(|token| looked_up.binary_search(token).is_err());
     targets.required.retain(|token| loaded.binary_search(token).is_err());
+    // A token that is contradicted after its lookup is of a forked chain. Reading its target adds entries of the
+    // other branch, which can contradict the next token, so all targets in that chain are read in one round.
+    let contradicted = targets.required.iter().filter(|token| looked_up.binary_search(token).is_ok());
+    let forked_chains = BTreeSet::from_iter(contradicted.map(|token| token.chain_prefix));
+    let forked_tokens = looked_up.iter().filter(|token| forked_chains.contains(&token.chain_prefix));
+    targets.required.extend(forked_tokens.filter(|token| loaded.binary_search(token).is_err()));
+    targets.required.sort();
+    targets.required.dedup();
     insert_sorted(looked_up, &targets.cited);
     Ok(targets)
 }
@@ -38,11 +47,16 @@ async fn take_new_targets(loader: &mut Loader<'_>) -> Result<MissingTargets, Que
 /// Looks up the citations of entries that were loaded after [`load_context`]. It loads only the
 /// targets that a status or the order needs, and returns whether there were any.
 pub(crate) async fn confirm_new_targets(loader: &mut Loader<'_>) -> Result<bool, QueryError> {
-    let MissingTargets { cited, required: mut tokens, .. } = take_new_targets(loader).await?;
-    tokens.extend(omit_confirmed_targets(loader, cited).await?.contradicted);
-    insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
-    loader.load_entries(list_entries(loader.session, &tokens)).await?;
-    Ok(!tokens.is_empty())
+    for round in 0..MAX_CONTEXT_ROUNDS {
+        let MissingTargets { cited, required: mut tokens, .. } = take_new_targets(loader).await?;
+        tokens.extend(omit_confirmed_targets(loader, cited).await?.contradicted);
+        if tokens.is_empty() {
+            return Ok(round > 0);
+        }
+        insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
+        loader.load_entries(list_entries(loader.session, &tokens)).await?;
+    }
+    Ok(true)
 }
 
 /// Looks up the targets of the result's citations, and sets the depth to which they were followed.
@@ -69,12 +83,11 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
                 preferred.extend(loader.inspect_robots(move |_, robots| list_rare_citations(robots, secret)).await);
             }
             preferred.retain(|token| confirmed.binary_search(token).is_ok());
-            // They are known to match, so they make no other entry necessary.
-            loader.load_entries(list_entries(loader.session, take_affordable(&preferred, budget))).await?;
+            tokens.extend(take_affordable(&preferred, budget));
         }
         insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
-        let entry_count = loader.count_entries();
         loader.load_entries(list_entries(loader.session, &tokens)).await?;
+        // Any added entry can contradict a token whose target is on another branch, which the next round reads.
         if loader.count_entries() > entry_count {
             continue;
         }
@@ -94,7 +107,7 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
 
 /// Returns the leading `tokens` whose targets can be read within `budget` entries.
 fn take_affordable(tokens: &[CitedEntry], budget: u64) -> &[CitedEntry] {
-    let mut blocks = std::collections::BTreeSet::new();
+    let mut blocks = BTreeSet::new();
     let is_affordable = |token: &&CitedEntry| {
         blocks.insert((token.chain_prefix, token.sequence / BLOCK_ENTRIES));
         blocks.len() as u64 * BLOCK_ENTRIES <= budget

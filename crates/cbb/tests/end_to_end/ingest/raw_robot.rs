@@ -98,6 +98,13 @@ impl RawRobot {
         (0..count).for_each(|_| self.record("tick", payload.as_bytes(), |_| {}));
     }
 
+    /// Returns an unsigned citation of the entry at `sequence`.
+    pub fn get_citation(&self, sequence: u64) -> Citation {
+        let mut decoded = DecodedSegment::default();
+        decoded.decode(&Segment::parse(self.build_segment(sequence, sequence)).unwrap()).unwrap();
+        decoded.get_token(0).into()
+    }
+
     /// Changes a payload without changing any hash.
     pub fn edit_payload(&mut self, sequence: u64) {
         self.entries[sequence as usize - 1].payload.push(b'!');

@@ -270,6 +270,36 @@ async fn resolves_citations_whose_targets_are_too_many_to_list() {
 }
 
 #[tokio::test]
+async fn resolves_citations_of_both_branches_of_a_fork_past_the_context_budget() {
+    let cluster = start_with_robots("[query]\nmemory_mib = 4", &["cart"]).await;
+    let door = RawRobot::enroll(&cluster, "door").await;
+    let mut connection = door.connect(0).await;
+    connection.upload(door.genesis_segment.clone()).await.unwrap();
+    // The branches' segments are staggered, so each covers a cited sequence of the other branch.
+    let mut tokens = Vec::new();
+    for (payload, offset) in [("first branch", 10), ("second branch", 20)] {
+        let mut branch = door.clone();
+        branch.record_events(2100, payload);
+        connection.upload(branch.build_segment(2, offset - 1)).await.unwrap();
+        let segments = Vec::from_iter((offset..2000).step_by(20).map(|first| branch.build_segment(first, first + 19)));
+        connection.upload_all(&segments).await;
+        tokens.extend((offset..2000).step_by(20).map(|first| branch.get_citation(first + 5).to_string()));
+    }
+    let start = Timestamp::now();
+    let mut events = Vec::from_iter(tokens.iter().map(|token| json!({"type": "react", "citations": [token]})));
+    events[50]["urgent"] = true.into();
+    record_with(&cluster, "cart", "", &events).await;
+    let selection = format!("{} --robot cart", close_window(&cluster, start, &["cart"]).await);
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+
+    for options in [&selection, OFFLINE, &format!("{selection} --all-context")] {
+        let answer = run_query(&cluster, options).await;
+        let statuses = Vec::from_iter(list_events(&answer).into_iter().map(|event| &event["citations"][0]["status"]));
+        assert_eq!(statuses, vec!["resolved"; tokens.len()], "{options}");
+    }
+}
+
+#[tokio::test]
 async fn names_the_missing_span_of_a_robot_elsewhere_without_exporting_its_entries() {
     let cluster = start_with_robots("", &["cart", "door"]).await;
     let mut agent = RunningAgent::start(&cluster, "cart", "");
