@@ -36,6 +36,8 @@ const RETURN_DELAY: Duration = Duration::from_secs(10);
 /// A connection is half-open if the node owes an answer and sends nothing for this long, plus
 /// four hedge delays and the transfer time.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for a node that throttles, which reads its sockets late. A handshake would only add to its load.
+const THROTTLED_SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A connection that answers time requests but no segment for this long has lost an answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 /// The rate, in bytes per second, below which a link counts as dead.
@@ -367,7 +369,8 @@ impl LiveLane {
             let oldest = link.unanswered.front();
             let transfer_seconds = oldest.map_or(0.0, |segment| segment.byte_count as f64 / MIN_TRANSFER_RATE);
             let allowance = hedge_delay * 4 + Duration::from_secs_f64(transfer_seconds);
-            let silence_end = link.silent_since.map(|since| since + SILENCE_TIMEOUT);
+            let silence_timeout = link.throttle.map_or(SILENCE_TIMEOUT, |_| THROTTLED_SILENCE_TIMEOUT);
+            let silence_end = link.silent_since.map(|since| since + silence_timeout);
             let timeout = ANSWER_TIMEOUT + link.throttle.map_or(Duration::ZERO, |_| THROTTLED_HEDGE_DELAY);
             let answer_end = oldest.map(|segment| segment.sent_at.max(link.answered_at) + timeout);
             silence_end.into_iter().chain(answer_end).min().map(|end| end + allowance)
@@ -375,6 +378,10 @@ impl LiveLane {
         let slot = (0..2).find(|&slot| {
             self.links[slot].as_deref().and_then(get_timeout_end).is_some_and(|end| deadline.is_due(end))
         });
+        // No standby could take over, so all replicas may be overloaded. The next timeouts are longer, as in RFC 6298.
+        if slot == Some(0) {
+            self.latency.add_sample(SILENCE_TIMEOUT);
+        }
         slot.inspect(|&slot| self.close_link(slot, &io::ErrorKind::TimedOut.into(), deadline.now)).is_some()
     }
 

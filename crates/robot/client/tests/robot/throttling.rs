@@ -136,3 +136,14 @@ async fn keeps_throttled_segments_live_when_the_primary_connection_closes() {
     record_for(&robot, 10 * SECOND).await;
     assert_eq!(list_segment_lengths(&cluster, Lane::Backlog), earlier_lengths);
 }
+
+#[tokio::test(start_paused = true)]
+async fn keeps_its_connection_to_a_throttling_node_that_answers_late() {
+    let (cluster, _machine, robot) = start_throttled_robot(10_000).await;
+    record_for(&robot, 5 * SECOND).await;
+    cluster.set_all_node_states(HostState::Paused);
+    record_for(&robot, 12 * SECOND).await;
+    assert!(robot.get_status().is_connected);
+    record_for(&robot, 30 * SECOND).await;
+    assert!(!robot.get_status().is_connected);
+}
