@@ -58,8 +58,10 @@ pub trait Executor: Send + Sync {
 
     /// Lets fewer jobs of the classes that yield to live segments run at once if `is_congested`, and
     /// otherwise more. A class's share of a core is its threads' weight times their number.
-    /// Call it ten times a second, on a live event loop.
-    fn adapt_limits(&self, _is_congested: bool) {}
+    /// Call it ten times a second, on a live event loop. Returns the process's present number of cores, if it is known.
+    fn adapt_limits(&self, _is_congested: bool) -> Option<usize> {
+        None
+    }
 
     /// Returns the number of event loops of each kind.
     fn count_event_loops(&self) -> usize {
@@ -143,7 +145,7 @@ impl Executor for ThreadPoolExecutor {
         POOLS[class as usize].get_or_init(|| self.create_pool(class)).submit(job);
     }
 
-    fn adapt_limits(&self, is_congested: bool) {
+    fn adapt_limits(&self, is_congested: bool) -> Option<usize> {
         static PACING: Mutex<Option<Pacing>> = Mutex::new(None);
         let wait_time = read_core_wait_time().unwrap_or_default();
         let pause_ratio = PACING.lock().get_or_insert_default().update_ratio(is_congested, get_cpu_time(), wait_time);
@@ -154,6 +156,7 @@ impl Executor for ThreadPoolExecutor {
                 .get()
                 .inspect(|pool| pool.adapt_limit(is_congested, min_limit..=threads_per_core * core_count, pause_ratio));
         }
+        Some(core_count)
     }
 
     fn get_parallelism(&self) -> usize {

@@ -1,6 +1,7 @@
 //! A semaphore that the classes of work share by their weights, and the flows of a class equally.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -113,9 +114,10 @@ impl FairPool {
     }
 
     /// Raises the limit by up to a sixth while `lateness` is below 1, and otherwise lowers it to between nine
-    /// tenths and half of what was held, but not below `min_limit`. Above `idle_limit` it must be half used, so that
+    /// tenths and half of what was held, within `limits`. Above `idle_limit` it must be half used, so that
     /// a new load does not start with all of it.
-    pub(crate) fn adapt_limit(&self, lateness: f64, min_limit: usize, idle_limit: usize) {
+    pub(crate) fn adapt_limit(&self, lateness: f64, limits: RangeInclusive<usize>, idle_limit: usize) {
+        let (min_limit, max_limit) = limits.into_inner();
         let mut state = self.0.lock();
         let State { limit, peak_held, .. } = *state;
         // The constant term lets nodes that share a bottleneck converge to equal limits.
@@ -124,7 +126,7 @@ impl FairPool {
             ..1.0 => idle_limit.max(2 * peak_held).clamp(limit - limit / 16, limit + increase),
             _ => (peak_held.min(limit) as f64 * (0.9 / lateness.sqrt()).max(0.5)) as usize,
         };
-        (state.limit, state.peak_held) = (limit.max(min_limit).min(state.capacity), state.held);
+        (state.limit, state.peak_held) = (limit.clamp(min_limit, max_limit).min(state.capacity), state.held);
         self.grant_permits(state);
     }
 
@@ -219,11 +221,11 @@ mod tests {
         let pool = FairPool::new(8);
         let acquire_all = || Vec::from_iter((0..20).map_while(|_| pool.acquire((Query, 0), 1).now_or_never()));
         let permits = acquire_all();
-        (0..10).for_each(|_| pool.adapt_limit(1.0, 2, 8));
+        (0..10).for_each(|_| pool.adapt_limit(1.0, 2..=8, 8));
         assert_eq!((permits.len(), pool.is_over_limit()), (8, true));
         drop(permits);
         assert_eq!(acquire_all().len(), 2);
-        (0..10).for_each(|_| pool.adapt_limit(0.0, 2, 8));
+        (0..10).for_each(|_| pool.adapt_limit(0.0, 2..=8, 8));
         assert_eq!(acquire_all().len(), 8);
     }
 
@@ -232,7 +234,7 @@ mod tests {
         let pool = FairPool::new(1000);
         let adapt = |used_cost| {
             let _permit = pool.acquire((Backlog, 0), used_cost).now_or_never();
-            (0..100).for_each(|_| pool.adapt_limit(0.0, 1, 100));
+            (0..100).for_each(|_| pool.adapt_limit(0.0, 1..=1000, 100));
             pool.get_limit()
         };
         assert_eq!([0, 200, 900, 0].map(adapt), [100, 400, 1000, 100]);

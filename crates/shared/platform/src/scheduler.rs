@@ -23,6 +23,8 @@ const MAX_CONCURRENT_READS: usize = 32;
 /// The most connections with credit, and the fewest to which a lack of CPU limits them.
 const MAX_UPLOADER_COUNT: usize = 4096;
 const MIN_UPLOADER_COUNT: usize = 16;
+/// More running queries would only share the cores, so each would take longer in place of some being refused.
+const MAX_QUERIES_PER_CORE: usize = 2;
 /// This many flows can each use their whole share of `frames` at once.
 const FRAME_SHARE_COUNT: usize = 8;
 
@@ -89,22 +91,42 @@ impl Scheduler {
     }
 
     /// Shrinks or grows the pools. Call it ten times a second.
-    pub fn adapt_limits(&self, congestion: Congestion) {
+    pub fn adapt_limits(&self, congestion: Congestion, core_count: Option<usize>) {
         // The threads' weights divide the CPU. Less than this would only starve the transfers while they wait for it.
         let min_bytes = if congestion.lacks_cpu { IDLE_TRANSFER_BYTES } else { MIN_TRANSFER_BYTES };
         let delay = std::mem::take(&mut *self.backlog_delay.lock());
         let is_long = self.transfers.get_limit() > SHORT_QUEUE_BYTES;
         let backlog_lateness = if is_long { delay.div_duration_f64(MAX_BACKLOG_DELAY).min(1.0) } else { 0.0 };
-        self.transfers.adapt_limit(congestion.lateness.max(backlog_lateness), min_bytes, IDLE_TRANSFER_BYTES);
+        self.transfers.adapt_limit(
+            congestion.lateness.max(backlog_lateness),
+            min_bytes..=usize::MAX,
+            IDLE_TRANSFER_BYTES,
+        );
         let to_lateness = |must_yield| if must_yield { congestion.lateness } else { 0.5 };
-        self.uploaders.adapt_limit(to_lateness(congestion.is_saturated), MIN_UPLOADER_COUNT, MAX_UPLOADER_COUNT);
-        self.queries.adapt_limit(to_lateness(congestion.must_queries_yield), 1, usize::MAX);
+        self.uploaders.adapt_limit(
+            to_lateness(congestion.is_saturated),
+            MIN_UPLOADER_COUNT..=usize::MAX,
+            MAX_UPLOADER_COUNT,
+        );
+        let max_query_count = core_count.map_or(usize::MAX, |count| count * MAX_QUERIES_PER_CORE);
+        self.queries.adapt_limit(to_lateness(congestion.must_queries_yield), 1..=max_query_count, usize::MAX);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn limits_running_queries_by_the_present_cores() {
+        let scheduler = Scheduler::default();
+        scheduler.queries.set_capacity(8, usize::MAX);
+        let get_limit = |core_count| {
+            (0..50).for_each(|_| scheduler.adapt_limits(Congestion::default(), core_count));
+            scheduler.queries.get_limit()
+        };
+        assert_eq!([Some(1), Some(16), Some(2), None].map(get_limit), [2, 8, 4, 8]);
+    }
 
     #[tokio::test]
     async fn keeps_a_long_queue_of_transfers_only_while_backlog_is_saved_promptly() {
@@ -114,7 +136,7 @@ mod tests {
         for (delay_ms, expected_mib) in [(400, 14..=19), (40, 64..=64), (110, 14..=19)] {
             for _ in 0..50 {
                 scheduler.set_backlog_delay(Duration::from_millis(delay_ms));
-                scheduler.adapt_limits(Congestion::default());
+                scheduler.adapt_limits(Congestion::default(), None);
             }
             assert!(expected_mib.contains(&(scheduler.transfers.get_limit() >> 20)), "delay_ms={delay_ms}");
         }

@@ -99,8 +99,8 @@ async fn run_controller(context: Arc<Context>) {
         let (congestion, budget_bytes) = controller.add_sample(sample, options.tolerated_delay);
         let transfer_bytes = platform.scheduler.transfers.get_limit();
         tracing::debug!(?sample, transfer_bytes, budget_bytes, "live load");
-        platform.executor.adapt_limits(congestion.must_queries_yield);
-        platform.scheduler.adapt_limits(congestion);
+        let core_count = platform.executor.adapt_limits(congestion.must_queries_yield);
+        platform.scheduler.adapt_limits(congestion, core_count);
         live_admission.set_budget(budget_bytes);
         if sample.event_loop_lag > MAX_EVENT_LOOP_LAG && congestion.lacks_cpu {
             live_admission.extend_throttle();
