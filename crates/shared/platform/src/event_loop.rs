@@ -31,12 +31,12 @@ pub enum EventLoopKind {
 
 const CORES_PER_LOOP: usize = 8;
 
-/// Returns the number of event loops of each kind.
-pub(crate) fn count_event_loops(core_count: usize) -> usize {
-    core_count.div_ceil(CORES_PER_LOOP)
-}
-
 impl EventLoopKind {
+    /// Returns the number of this kind's event loops. Four cores can serve more robots than one live loop.
+    pub(crate) fn count_event_loops(self, core_count: usize) -> usize {
+        core_count.div_ceil(CORES_PER_LOOP).max(if matches!(self, Self::Live) && core_count >= 4 { 2 } else { 1 })
+    }
+
     /// Returns this kind's loop `index`, modulo their number. It starts at the first call.
     pub(crate) fn get_event_loop(self, index: usize, core_count: usize) -> Handle {
         static EVENT_LOOPS: [OnceLock<Vec<OnceLock<Handle>>>; 3] = [const { OnceLock::new() }; 3];
@@ -46,17 +46,18 @@ impl EventLoopKind {
             Self::BulkWrites => ("cbb-bulk-write", 0, 3),
             Self::Transfers => return get_transfer_runtime(core_count),
         };
-        let handles = EVENT_LOOPS[self as usize].get_or_init(|| vec![OnceLock::new(); count_event_loops(core_count)]);
+        let handles =
+            EVENT_LOOPS[self as usize].get_or_init(|| vec![OnceLock::new(); self.count_event_loops(core_count)]);
         let (kind, index) = (ThreadKind { name, nice_increment }, index % handles.len());
         handles[index].get_or_init(|| start_event_loop(kind, index, Duration::from_millis(wake_interval_ms))).clone()
     }
 
     /// Returns the index of the loop for the next task. A loop takes a run of tasks, so that a few
     /// connections do not keep every loop awake.
-    pub(crate) fn select_index(self) -> usize {
+    pub(crate) fn select_index(self, core_count: usize) -> usize {
         static SELECTION_COUNTS: [AtomicUsize; 4] = [const { AtomicUsize::new(0) }; 4];
         let run_length = match self {
-            Self::Live => 1024,
+            Self::Live => 128 * core_count.min(CORES_PER_LOOP),
             Self::BacklogUploads => 16,
             Self::BulkWrites | Self::Transfers => 1,
         };

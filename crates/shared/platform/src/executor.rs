@@ -7,7 +7,6 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::EventLoopKind;
-use crate::event_loop::count_event_loops;
 use crate::thread::{ThreadKind, get_cpu_time, read_core_wait_time};
 use crate::thread_pool::ThreadPool;
 
@@ -63,7 +62,7 @@ pub trait Executor: Send + Sync {
         None
     }
 
-    /// Returns the number of event loops of each kind.
+    /// Returns the number of live event loops.
     fn count_event_loops(&self) -> usize {
         1
     }
@@ -75,7 +74,7 @@ pub trait Executor: Send + Sync {
 
     /// Returns an event loop for one long-lived task of `kind`.
     fn select_event_loop(&self, kind: EventLoopKind) -> Handle {
-        self.get_event_loop(kind, kind.select_index())
+        self.get_event_loop(kind, kind.select_index(self.get_parallelism()))
     }
 }
 
@@ -165,7 +164,7 @@ impl Executor for ThreadPoolExecutor {
     }
 
     fn count_event_loops(&self) -> usize {
-        count_event_loops(self.get_parallelism())
+        EventLoopKind::Live.count_event_loops(self.get_parallelism())
     }
 
     fn get_event_loop(&self, kind: EventLoopKind, index: usize) -> Handle {
