@@ -85,6 +85,28 @@ second of the outage. So each record now lists the last size of each absent witn
 a witness's next cosignature. Two relatives: a witness slower than 300 ms was never recorded, and an idle log never went back to a
 witness that had returned.
 
+## Ranges that were listed as logged without a leaf
+
+In a fault run, three robots' exports exited 3 permanently. The first guess was a node with an empty disk, which had reported three
+records as lost 0.2 s after its start. That was wrong: no later export met a lost record, and one had failed 30 s earlier. The bundles
+lacked the leaves of 5, 17 and 3 entries, from just before another node restarted with a truncated data file.
+
+The builder listed a stream's ranges, read their metadata, and marked all of the listed ranges as logged. A block that another reader
+finds damaged in between is discarded, and the read omits it without an error. A unit test reproduces that; that it happened in the
+run is inferred from the times. The builder now marks only what it has read, and skips a stream that lost part of that meanwhile.
+
+The false report was a second fault: "I lack it" counted from any node of the caller's shard map, however stale. A replica now says so
+only if it is up to date and has the caller's epoch. Third, only the loss of a shard's latest tree had anything logged again.
+
+| Option for logging again | Outcome |
+|---|---|
+| Scan all trees in the background | Reads 13 months of records to find a rare fault |
+| Remove the ranges from `logged` | The count that the search follows returns to its old value, so the new leaves are never found |
+| Add a level, as for a fork | Hides a later real branch |
+| The prover reports what is listed but unproven, and trees carry the number of the last one that logged again | Chosen. That number is the count's high part, so every search reads such a tree |
+
+A loss is so noticed only by an export, and the range's witness time is that of this export.
+
 ## Left open
 
 The log is append-only but not free of duplicates, so an operator can log a rewritten chain late. Verifiers label that. Refuting it

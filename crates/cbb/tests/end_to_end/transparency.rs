@@ -10,8 +10,11 @@ use axum::body::Bytes;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cbb_api::parts::EXPORT_PLAN_PATH;
 use cbb_api::query::{ExportRequest, SelectionRequest};
+use cbb_format::{DecodedSegment, Segment, SequenceRange, StoredRecord};
 use cbb_merkle::merkle::{compute_root, hash_leaf};
 use cbb_merkle::{Checkpoint, Note};
+use cbb_platform::Platform;
+use cbb_storage::{Priority, Store, StoreConfig};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -155,6 +158,55 @@ async fn log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks() {
     wait_until("a later checkpoint is witnessed", is_witnessed).await;
     let early_document = export_until(&cluster, &early_selection, "early.cbb", "witnessed_before").await;
     assert!(parse_time(&early_document["ranges"][0]["witnessed_before"]) < export_time);
+}
+
+fn is_shard_tree(record: &StoredRecord) -> bool {
+    let mut decoded = DecodedSegment::default();
+    decoded.decode_unverified(&Segment::parse(record.segment.clone()).unwrap()).unwrap();
+    decoded.iter_entries().any(|entry| entry.event_type.starts_with("cbb.log.tree"))
+}
+
+#[tokio::test]
+async fn ranges_are_logged_again_if_every_replica_loses_an_earlier_tree() {
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    let start = Timestamp::now();
+    for _ in 0..2 {
+        record_event(&cluster, "cart").await;
+        export_until(&cluster, &select_since(start), "before.cbb", "witnessed_before").await;
+    }
+    let selection = select_since(start);
+    for index in 0..3 {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    let mut replicas = Vec::new();
+    for index in 0..3 {
+        let config = StoreConfig::new(cluster.nodes.get_node_data_directory(index).join("store"));
+        let (store, mut records) = (Store::open(Platform::system(), config).await.unwrap(), Vec::new());
+        for stream in store.list_all_streams() {
+            let page = store.read_records(&stream.key, SequenceRange::new(0, u64::MAX), usize::MAX).await.unwrap();
+            records.extend(page.records);
+        }
+        replicas.push((store, records));
+    }
+    let trees = replicas.iter().flat_map(|(_, records)| records).filter(|record| is_shard_tree(record));
+    let first_tree = trees.min_by_key(|record| record.get_summary().received_at).unwrap().clone();
+    let recorder = first_tree.get_summary().stream.robot;
+    for (store, mut records) in replicas {
+        records.retain(|record| record.get_summary().stream.robot == recorder && record.segment != first_tree.segment);
+        store.remove_robot(recorder).await.unwrap();
+        store.insert(records, Priority::Bulk).await.unwrap();
+        store.close().await;
+    }
+    for index in 0..3 {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    cluster.nodes.wait_until_ready().await.unwrap();
+
+    assert_eq!(export_until(&cluster, &selection, "after.cbb", "witnessed_before").await["event_count"], 2);
+    let read_log = |index| std::fs::read_to_string(cluster.nodes.get_node_log_path(index)).unwrap();
+    assert!((0..3).any(|index| read_log(index).contains("logging ranges without a proof again")));
 }
 
 #[tokio::test]

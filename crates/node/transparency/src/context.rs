@@ -16,6 +16,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::HttpClient;
 use crate::records::RecordCache;
+use crate::relog::StreamRanges;
 use crate::sequencer::Inbox;
 
 /// The counters of one node.
@@ -42,6 +43,8 @@ pub(crate) struct Context {
     pub inbox: Mutex<Inbox>,
     /// For each shard of which this node is the primary, the entries that wait for a tree.
     pub unlogged_counts: Mutex<BTreeMap<ShardId, u64>>,
+    /// For each shard, what its next tree logs again.
+    pub relog_requests: Mutex<BTreeMap<ShardId, StreamRanges>>,
     /// Since when too few witnesses have cosigned what this node sent them as the leader.
     pub witness_outage_start: Mutex<Option<Instant>>,
     pub outages: crate::outages::Outages,

@@ -8,10 +8,10 @@ use cbb_replica::SubmitError;
 /// A failed operation of the transparency log.
 #[derive(Debug, thiserror::Error)]
 pub enum LogError {
-    /// No replica returned a record, and at least one did not answer. A retry may succeed.
+    /// No replica returned a record, and at least one did not answer or is not up to date. A retry may succeed.
     #[error("log record {}:{} of shard {} is unavailable: {cause}", address.chain, address.sequence, address.shard)]
     Unavailable { address: RecordAddress, cause: String },
-    /// Every replica answered that it lacks a record.
+    /// Every replica is up to date and lacks a record.
     #[error("no replica of shard {} has log record {}:{}", address.shard, address.chain, address.sequence)]
     Lost { address: RecordAddress },
     /// A record does not decode, or contradicts the history that links to it.

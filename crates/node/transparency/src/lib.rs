@@ -18,6 +18,7 @@ mod log_reader;
 mod outages;
 mod prover;
 mod records;
+mod relog;
 mod rosters;
 mod search;
 mod sequencer;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cbb_control_state::{AttestationKind, ControlState, History, RecordLink};
 use cbb_format::codec::Reader;
-use cbb_format::{ChainId, RobotId, Seal, SequenceRange, SequenceSet, ShardId, SiteId};
+use cbb_format::{ChainId, RobotId, Seal, SequenceRange, SequenceSet, ShardId, SiteId, StreamKey};
 use cbb_merkle::{
     CheckpointProofs, LeafProof, LogEntry, LogProofs, Note, RangeLeaf, RosterProof, ShardProof, TimestampLink,
     TimestampedCheckpoint,
@@ -80,6 +80,8 @@ struct ProveShard {
 struct ShardReply {
     proofs: Vec<ShardProof>,
     seals: Vec<(RobotId, Seal)>,
+    /// The requested entries that the trees list as logged. `proofs` lacks those of a lost tree.
+    logged: Vec<(StreamKey, SequenceSet)>,
 }
 
 impl Rpc for ProveShard {
@@ -97,13 +99,19 @@ pub(crate) fn start(context: &Arc<Context>) {
 impl ShardRanges {
     /// Returns how many of the entries `tree` and its predecessors hold. An entry that is saved in
     /// several classes or branches counts in each. The count never decreases along a shard's history.
-    fn count_logged(&self, tree: &ShardTree) -> u64 {
+    /// Its high bits increase at each tree that logs ranges again, so that every search reads that tree.
+    fn count_logged(&self, tree: &ShardTree) -> u128 {
         let count = |(_, row, requested): (_, &StreamLeaves, &SequenceSet)| {
             let logged = row.logged.0.iter().flat_map(SequenceSet::get_ranges);
             let common = logged.flat_map(|logged| requested.get_ranges().iter().filter_map(|it| it.intersect(logged)));
             common.map(|range| range.get_count()).sum::<u64>()
         };
-        self.join_streams(tree).map(count).sum()
+        u128::from(tree.last_relog_number) << 64 | u128::from(self.join_streams(tree).map(count).sum::<u64>())
+    }
+
+    fn list_logged(&self, tree: &ShardTree) -> Vec<(StreamKey, SequenceSet)> {
+        let rows = self.join_streams(tree);
+        rows.filter_map(|(_, row, requested)| Some((row.stream, requested.intersect(row.logged.0.first()?)))).collect()
     }
 
     /// Returns each stream of `tree` that has requested entries, with the index of its first leaf and those entries.
@@ -172,13 +180,18 @@ impl Context {
     pub async fn prove(&self, request: &ProofRequest) -> Result<LogProofs, LogError> {
         let deadline = Instant::now() + request.timeout;
         let state = self.wait_until_logged(request, deadline).await?;
-        let searches = group_by_shard(&state, &request.ranges).into_iter().map(|(shard, ranges)| {
-            self.prove_shard(&state, shard, ranges, request.window_end_ns, false).map_ok(|it| it.proofs)
-        });
-        let searches = stream::iter(Vec::from_iter(searches)).buffered(MAX_CONCURRENT_SHARDS).try_concat();
+        let searches = group_by_shard(&state, &request.ranges)
+            .into_iter()
+            .map(|(shard, ranges)| self.prove_shard(&state, shard, ranges, request.window_end_ns, false));
+        let searches = stream::iter(Vec::from_iter(searches)).buffered(MAX_CONCURRENT_SHARDS).try_collect::<Vec<_>>();
         let mut roster_reader = LogReader::new(self, state.clone());
-        let (shards, roster) = futures::join!(searches, find_roster(&mut roster_reader, request));
-        let (shards, roster): (Vec<ShardProof>, _) = (shards?, skip_lost(roster)?.flatten());
+        let (replies, roster) = futures::join!(searches, find_roster(&mut roster_reader, request));
+        let (mut shards, mut logged) = (Vec::new(), Vec::new());
+        for reply in replies? {
+            shards.extend(reply.proofs);
+            logged.extend(reply.logged);
+        }
+        let roster = skip_lost(roster)?.flatten();
         self.prefetch_rounds(&state, shards.iter().map(|proof| proof.log_index).collect()).await;
 
         let last_index =
@@ -201,7 +214,9 @@ impl Context {
                 assembler.get_checkpoint(size).rosters.push(RosterProof { path, ..proof.clone() });
             }
         }
-        assembler.finish().await
+        let proofs = assembler.finish().await?;
+        self.request_relog(&state, logged, &proofs).await;
+        Ok(proofs)
     }
 
     /// Caches the rounds that hold the entries at `indexes`. One by one, each would cost a round trip.
@@ -310,6 +325,9 @@ impl Context {
         let trees = self.find_count_increases(&history, window_end_ns, |tree| ranges.count_logged(tree)).await?;
         let prove_trees = move || {
             let mut reply = ShardReply::default();
+            if let Some((_, newest)) = trees.last().filter(|_| !needs_seals) {
+                reply.logged = ranges.list_logged(newest);
+            }
             for (link, tree) in trees {
                 if needs_seals {
                     reply.seals.extend(ranges.iter_seals(&tree));

@@ -27,7 +27,7 @@ const DECODED_SIZE_FACTOR: usize = 4;
 pub(crate) trait RecordBody: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The entry's type, which also names the version of the encoding.
     const EVENT_TYPE: &'static str;
-    /// The type of an earlier encoding, which lacks the last field. That field is a map or a list.
+    /// The type of an earlier encoding, which lacks up to two last fields. Each is a map, a list or a number.
     const PREVIOUS_EVENT_TYPE: Option<&'static str> = None;
 }
 
@@ -49,11 +49,13 @@ impl<T> Deref for Record<T> {
 /// Decoded records. A record never changes.
 pub(crate) type RecordCache = cbb_storage::WeightedCache<RecordAddress, Arc<dyn Any + Send + Sync>>;
 
-/// Asks a replica for the segment that holds a record.
+/// Asks a replica for the segment that holds a record. It answers `None` only if that is evidence of absence.
 #[derive(Serialize, Deserialize)]
 struct ReadSegment {
     robot: RobotId,
     address: RecordAddress,
+    /// The shard's epoch, by which the caller chose the replicas to ask.
+    epoch: u64,
 }
 
 impl Rpc for ReadSegment {
@@ -63,13 +65,22 @@ impl Rpc for ReadSegment {
 }
 
 pub(crate) fn start(context: &Arc<Context>) {
-    context.register(|context, ReadSegment { robot, address }| async move {
+    context.register(|context, ReadSegment { robot, address, epoch }| async move {
+        let is_up_to_date = || {
+            context.control.get_state().shards.get(address.shard).is_some_and(|shard| shard.epoch == epoch)
+                && context.replica.is_up_to_date(address.shard)
+        };
+        let was_up_to_date = is_up_to_date();
         let stream = StreamKey { robot, chain: address.chain, class: StreamClass::Sealed };
         let page = context
             .store
             .read_records(&stream, SequenceRange::new(address.sequence, address.sequence), usize::MAX)
             .await;
-        Ok(page.map_err(|error| error.to_string())?.records.pop().map(|record| record.segment))
+        match page.map_err(|error| error.to_string())?.records.pop() {
+            Some(record) => Ok(Some(record.segment)),
+            None if was_up_to_date && is_up_to_date() => Ok(None),
+            None => Err(format!("node {} is not up to date for epoch {epoch}", context.mesh.get_node_id())),
+        }
     });
 }
 
@@ -88,7 +99,7 @@ fn decode_record<T: RecordBody>(
 pub(crate) fn decode_payload<T: RecordBody>(event_type: &str, payload: &[u8]) -> Result<(Record<T>, u64), String> {
     let record = match event_type {
         _ if event_type == T::EVENT_TYPE => postcard::from_bytes(payload),
-        _ if Some(event_type) == T::PREVIOUS_EVENT_TYPE => postcard::from_bytes(&[payload, &[0]].concat()),
+        _ if Some(event_type) == T::PREVIOUS_EVENT_TYPE => postcard::from_bytes(&[payload, &[0, 0]].concat()),
         _ => return Err(format!("the entry has the type {event_type:?}")),
     };
     Ok((record.map_err(|error| error.to_string())?, payload.len() as u64))
@@ -137,13 +148,16 @@ impl Context {
 
     async fn fetch_segment(&self, address: RecordAddress) -> Result<Bytes, LogError> {
         let state = self.control.get_state();
-        let shard = state.shards.get(address.shard).ok_or(LogError::Lost { address })?;
+        let shard = state.shards.get(address.shard).ok_or_else(|| LogError::Unavailable {
+            address,
+            cause: format!("control state version {} lacks the shard", state.version),
+        })?;
+        let request = ReadSegment { robot: shard.recorder_robot, address, epoch: shard.epoch };
         let mut nodes = Vec::from_iter(shard.list_nodes());
         nodes.sort_by_key(|&node| (node != self.mesh.get_node_id(), !self.control.is_node_live(node)));
         let mut error = LogError::Lost { address };
         for node in nodes {
-            let response =
-                self.mesh.call(node, &ReadSegment { robot: shard.recorder_robot, address }, READ_TIMEOUT).await;
+            let response = self.mesh.call(node, &request, READ_TIMEOUT).await;
             match response.map_err(|error| error.to_string()).flatten() {
                 Ok(Some(bytes)) => return Ok(bytes),
                 Ok(None) => {}

@@ -22,7 +22,7 @@ struct IncreaseSearch {
     /// The links that are known and not yet read, by number.
     unread_links: BTreeMap<u64, RecordLink>,
     /// The count and the time of each record that was read, or nothing if it is lost.
-    results: BTreeMap<u64, Option<(u64, i64)>>,
+    results: BTreeMap<u64, Option<(u128, i64)>>,
 }
 
 impl IncreaseSearch {
@@ -57,7 +57,7 @@ impl IncreaseSearch {
     }
 
     /// Adds the count of the record at `link` and the history before it, unless it is lost.
-    fn add_result(&mut self, link: RecordLink, result: Option<(u64, &History)>) {
+    fn add_result(&mut self, link: RecordLink, result: Option<(u128, &History)>) {
         self.unread_links.remove(&link.number);
         self.results.insert(link.number, result.map(|(count, _)| (count, link.time_ns)));
         let links = result.iter().flat_map(|(_, history)| history.get_links());
@@ -72,7 +72,7 @@ impl Context {
         &self,
         history: &History,
         expected_time_ns: i64,
-        count_entries: impl Fn(&ShardTree) -> u64,
+        count_entries: impl Fn(&ShardTree) -> u128,
     ) -> Result<Vec<(RecordLink, Arc<Record<ShardTree>>)>, LogError> {
         let (mut search, mut trees) = (IncreaseSearch::new(history, expected_time_ns), BTreeMap::new());
         loop {
@@ -138,7 +138,7 @@ mod tests {
         while let links @ [_, ..] = &search.list_next_links()[..] {
             step_count += 1;
             for link in links {
-                let count = increases.partition_point(|number| *number <= link.number) as u64;
+                let count = increases.partition_point(|number| *number <= link.number) as u128;
                 search.add_result(*link, (link.number != lost).then_some((count, &build_history(link.number - 1))));
             }
         }

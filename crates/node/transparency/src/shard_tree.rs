@@ -104,6 +104,8 @@ pub(crate) struct ShardTree {
     /// For each leaf, the encoded seal that ends it, if that names a zone. An export needs one of every robot that
     /// was elsewhere, and the store's index has only those that end a block.
     pub seals: Vec<Bytes>,
+    /// The number of the latest tree, up to this one, that logged ranges again because their proofs were lost, or 0.
+    pub last_relog_number: u64,
     #[serde(skip)]
     tree: OnceLock<MerkleTree>,
 }
@@ -114,10 +116,10 @@ impl RecordBody for ShardTree {
 }
 
 impl ShardTree {
-    pub fn new(shard: ShardId, time_ns: i64, mut streams: Vec<StreamLeaves>) -> Self {
+    pub fn new(shard: ShardId, time_ns: i64, last_relog_number: u64, mut streams: Vec<StreamLeaves>) -> Self {
         let seals =
             streams.iter_mut().flat_map(|row| &mut row.leaves).map(|leaf| std::mem::take(&mut leaf.seal)).collect();
-        Self { shard, time_ns, streams, seals, tree: OnceLock::new() }
+        Self { shard, time_ns, streams, seals, last_relog_number, tree: OnceLock::new() }
     }
 
     /// Returns the Merkle tree, which is built on first use.

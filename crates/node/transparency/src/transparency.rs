@@ -42,6 +42,7 @@ impl Transparency {
             cache: records::RecordCache::new(records::CACHE_BYTES),
             inbox: Default::default(),
             unlogged_counts: Default::default(),
+            relog_requests: Default::default(),
             witness_outage_start: Default::default(),
             outages: Default::default(),
             stats: Default::default(),
@@ -49,6 +50,7 @@ impl Transparency {
         });
         records::start(&context);
         crate::prover::start(&context);
+        crate::relog::start(&context);
         crate::cosignatures::start(&context);
         sequencer::start(&context);
         attestation::start(&context);

@@ -12,11 +12,12 @@ use std::time::Duration;
 use cbb_control_state::{ControlState, History};
 use cbb_format::{Seal, Segment, SequenceRange, SequenceSet, ShardId, StreamKey, Summary};
 use cbb_platform::WorkClass;
-use cbb_storage::{StoreError, StreamStatus};
+use cbb_storage::{Store, StoreError, StreamStatus};
 use futures::{StreamExt, stream};
 
 use crate::LogError;
 use crate::context::{Context, create_timer};
+use crate::relog::StreamRanges;
 use crate::sequencer::Submission;
 use crate::shard_tree::{BranchLevels, ShardTree, StreamLeaf, StreamLeaves, merge_segments};
 
@@ -106,14 +107,19 @@ impl TreeBuilder {
         let context = self.context.clone();
         let state = context.control.get_state();
         let history = state.transparency.get_trees(self.shard);
-        let mut streams = self.load_logged_ranges(&state, &history).await?;
+        let (mut streams, mut last_relog_number) = self.load_logged_ranges(&state, &history).await?;
+        let unproven = context.relog_requests.lock().remove(&self.shard).unwrap_or_default();
+        if !unproven.is_empty() {
+            tracing::warn!(shard = %self.shard, stream_count = unproven.len(), "logging ranges without a proof again");
+            last_relog_number = get_next_number(&history);
+        }
         let robots = state.robots.iter_shard(self.shard).filter(|robot| !robot.is_recorder);
         let statuses = robots.flat_map(|robot| context.store.list_streams(robot.id));
-        let work: Vec<_> = statuses.filter_map(|status| find_unlogged_ranges(status, &streams)).collect();
+        let work: Vec<_> = statuses.filter_map(|status| find_unlogged_ranges(status, &streams, &unproven)).collect();
         let unlogged_count = work.iter().map(|(_, _, unlogged)| unlogged.get_count()).sum();
         context.unlogged_counts.lock().insert(self.shard, unlogged_count);
         let mut results = stream::iter(work)
-            .map(|(status, held, unlogged)| read_leaves(&context, status, held, unlogged))
+            .map(|(status, held, unlogged)| read_leaves(&context.store, status, held, unlogged))
             .buffered(MAX_CONCURRENT_READS);
 
         let (mut leaf_count, mut has_more) = (0, false);
@@ -138,10 +144,11 @@ impl TreeBuilder {
         if leaf_count == 0 {
             return Ok(false);
         }
-        let tree = ShardTree::new(self.shard, context.get_time(), streams.into_values().collect());
-        // A fork makes the builder log old segments again, so their receipts show no delay.
-        let unforked = tree.streams.iter().filter(|row| row.logged.0.len() == 1).flat_map(|row| &row.leaves);
-        let first_receipt = unforked.map(|leaf| leaf.first_received_ns).min().unwrap_or(i64::MAX);
+        let tree = ShardTree::new(self.shard, context.get_time(), last_relog_number, streams.into_values().collect());
+        // A fork or a lost proof makes the builder log old segments again, so their receipts show no delay.
+        let is_new = |row: &&StreamLeaves| row.logged.0.len() == 1 && !unproven.contains_key(&row.stream);
+        let new_leaves = tree.streams.iter().filter(is_new).flat_map(|row| &row.leaves);
+        let first_receipt = new_leaves.map(|leaf| leaf.first_received_ns).min().unwrap_or(i64::MAX);
         // A storm starves the background class for longer than a checkpoint may take.
         let (root, tree) = context.platform.run_blocking(WorkClass::Reserved, move || (tree.get_root(), tree)).await;
         let address = context.save_record(self.shard, &history, tree).await?;
@@ -156,19 +163,19 @@ impl TreeBuilder {
         Ok(has_more)
     }
 
-    /// Returns the logged ranges of the robots that are in the shard, without leaves.
+    /// Returns the logged ranges of the robots that are in the shard, without leaves, and `last_relog_number`.
     async fn load_logged_ranges(
         &self,
         state: &ControlState,
         history: &History,
-    ) -> Result<BTreeMap<StreamKey, StreamLeaves>, LogError> {
+    ) -> Result<(BTreeMap<StreamKey, StreamLeaves>, u64), LogError> {
         let Some(latest) = history.get_latest() else {
-            return Ok(BTreeMap::new());
+            return Ok((BTreeMap::new(), 0));
         };
         let tree = match self.context.read_record::<ShardTree>(latest.address).await {
             Err(error @ LogError::Lost { .. }) => {
                 tracing::error!(%error, "logging the whole shard again");
-                return Ok(BTreeMap::new());
+                return Ok((BTreeMap::new(), get_next_number(history)));
             }
             result => result?,
         };
@@ -177,7 +184,7 @@ impl TreeBuilder {
         let copy_row = |row: &StreamLeaves| {
             (row.stream, StreamLeaves { stream: row.stream, logged: row.logged.clone(), leaves: Vec::new() })
         };
-        Ok(tree.streams.iter().filter(is_in_shard).map(copy_row).collect())
+        Ok((tree.streams.iter().filter(is_in_shard).map(copy_row).collect(), tree.last_relog_number))
     }
 
     /// Submits a tree until the shard's history changes, and returns whether that tree changed it.
@@ -198,21 +205,33 @@ impl TreeBuilder {
     }
 }
 
-/// Returns what the stream holds and what of that is not logged, unless everything is.
+fn get_next_number(history: &History) -> u64 {
+    history.get_latest().map_or(1, |latest| latest.number + 1)
+}
+
+fn get_held_levels(status: &StreamStatus) -> BranchLevels {
+    let ranges = status.ranges.iter().map(|range| range.sequences);
+    // Without a fork, overlapping ranges hold the same entries.
+    if status.is_forked { BranchLevels::from_ranges(ranges) } else { BranchLevels(vec![ranges.collect()]) }
+}
+
+/// Returns what the stream holds and what of that is not logged or is `unproven`, unless nothing is.
 fn find_unlogged_ranges(
     status: StreamStatus,
     streams: &BTreeMap<StreamKey, StreamLeaves>,
+    unproven: &StreamRanges,
 ) -> Option<(StreamStatus, BranchLevels, SequenceSet)> {
-    let ranges = status.ranges.iter().map(|range| range.sequences);
-    // Without a fork, overlapping ranges hold the same entries.
-    let held = if status.is_forked { BranchLevels::from_ranges(ranges) } else { BranchLevels(vec![ranges.collect()]) };
-    let unlogged = held.subtract(streams.get(&status.key).map_or(&BranchLevels::default(), |row| &row.logged));
+    let held = get_held_levels(&status);
+    let mut unlogged = held.subtract(streams.get(&status.key).map_or(&BranchLevels::default(), |row| &row.logged));
+    if let Some((unproven, held)) = unproven.get(&status.key).zip(held.0.first()) {
+        unproven.intersect(held).get_ranges().iter().for_each(|&range| unlogged.insert(range));
+    }
     (!unlogged.is_empty()).then_some((status, held, unlogged))
 }
 
 /// Returns the leaves over the segments of `sequences`, up to a limit.
 async fn read_leaves(
-    context: &Context,
+    store: &Store,
     status: StreamStatus,
     held: BranchLevels,
     mut sequences: SequenceSet,
@@ -222,7 +241,7 @@ async fn read_leaves(
         next_sequence = Some(range.first);
         while let Some(first) = next_sequence.filter(|_| summaries.len() < MAX_RECORDS_PER_STREAM) {
             let unread = SequenceRange::new(first, range.last);
-            let page = context.store.read_metadata(&status.key, unread, METADATA_PAGE_BYTES).await?;
+            let page = store.read_metadata(&status.key, unread, METADATA_PAGE_BYTES).await?;
             next_sequence = page.next_sequence;
             // A record that overlaps two pages is in both.
             let is_new = |summary: &Summary| first == range.first || summary.range.sequences.first >= first;
@@ -235,18 +254,29 @@ async fn read_leaves(
     if let Some(next_sequence) = next_sequence {
         sequences.remove(SequenceRange::new(next_sequence, u64::MAX));
     }
-    let leaves = bind_seals(context, &status, merge_segments(&summaries, &held)).await?;
+    let leaves = bind_seals(store, &status, merge_segments(&summaries, &held)).await?;
+    // If another reader finds a block damaged, the store discards it, and these reads omit it without an error.
+    let read: SequenceSet = summaries.iter().map(|summary| summary.range.sequences).collect();
+    sequences = sequences.intersect(&read);
+    let current = store.list_streams(status.key.robot).into_iter().find(|current| current.key == status.key);
+    let discarded = held.subtract(&current.as_ref().map(get_held_levels).unwrap_or_default());
+    if !discarded.intersect(&read).is_empty() {
+        // A leaf can lack its seal or a branch, so the stream waits for the next tree.
+        return Ok(StreamProgress {
+            stream: status.key,
+            held,
+            leaves: Vec::new(),
+            sequences: SequenceSet::default(),
+            is_complete: true,
+        });
+    }
     Ok(StreamProgress { stream: status.key, held, leaves, sequences, is_complete: next_sequence.is_none() })
 }
 
 /// Returns the seal at the end of `leaf`, from whichever branch of a forked `stream` has it.
-async fn read_branch_seal(
-    context: &Context,
-    stream: &StreamKey,
-    leaf: &StreamLeaf,
-) -> Result<Option<Seal>, StoreError> {
+async fn read_branch_seal(store: &Store, stream: &StreamKey, leaf: &StreamLeaf) -> Result<Option<Seal>, StoreError> {
     let end = SequenceRange::new(leaf.sequences.last, leaf.sequences.last);
-    let records = context.store.read_records(stream, end, usize::MAX).await?.records.into_iter();
+    let records = store.read_records(stream, end, usize::MAX).await?.records.into_iter();
     let mut seals = records.filter_map(|record| Segment::parse(record.segment).ok()?.seals.pop());
     Ok(seals.find(|seal| seal.body.hash.0 == leaf.last_hash))
 }
@@ -254,7 +284,7 @@ async fn read_branch_seal(
 /// Sets the `seal_digest` of each of `leaves`, and splits a leaf where a zone interval ends inside one of
 /// its segments. A proof of absence needs that seal, and only a leaf's last seal is logged.
 async fn bind_seals(
-    context: &Context,
+    store: &Store,
     status: &StreamStatus,
     mut leaves: Vec<StreamLeaf>,
 ) -> Result<Vec<StreamLeaf>, StoreError> {
@@ -265,7 +295,7 @@ async fn bind_seals(
             break;
         }
         let positions = requests.iter().map(|&(_, sequence)| (status.key, sequence));
-        let seals = context.store.read_seals(positions.collect()).await?;
+        let seals = store.read_seals(positions.collect()).await?;
         for ((mut index, sequence), seal) in std::mem::take(&mut requests).into_iter().zip(seals) {
             let Some(seal) = seal else { continue };
             if sequence < leaves[index].sequences.last {
@@ -281,7 +311,7 @@ async fn bind_seals(
             }
             let leaf = &mut leaves[index];
             let is_other_branch = seal.body.hash.0 != leaf.last_hash;
-            let seal = if is_other_branch { read_branch_seal(context, &status.key, leaf).await? } else { Some(seal) };
+            let seal = if is_other_branch { read_branch_seal(store, &status.key, leaf).await? } else { Some(seal) };
             let Some(seal) = seal else { continue };
             leaf.seal_digest = cbb_crypto::sha256(&[&seal.get_signed_message()]).0;
             if !seal.body.zone.is_empty() {
@@ -296,4 +326,38 @@ async fn bind_seals(
     }
     leaves.sort_by_key(|leaf| leaf.sequences.first);
     Ok(leaves)
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_platform::MemoryFileSystem;
+    use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
+    use cbb_storage::{Priority, StoreConfig};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn block_that_is_discarded_after_listing_stays_unlogged() {
+        let (disk, chain) = (MemoryFileSystem::default(), TestChain::generate(1, 30));
+        let config = StoreConfig { reserved_disk_bytes: 0, metadata_cache_bytes: 0, ..StoreConfig::new("/store") };
+        let store = Store::open(create_memory_platform(&disk, 1), config).await.unwrap();
+        let find_work = || {
+            let status = store.list_streams(chain.stream.robot).remove(0);
+            find_unlogged_ranges(status, &BTreeMap::new(), &BTreeMap::new()).unwrap()
+        };
+        for record in chain.build_records(10) {
+            store.insert(vec![record], Priority::Bulk).await.unwrap();
+            store.flush().await.unwrap();
+        }
+        let (status, held, unlogged) = find_work();
+        let (path, _) =
+            disk.list_files().into_iter().find(|(path, _)| path.extension() == Some("data".as_ref())).unwrap();
+        disk.flip_bit(&path, 500);
+        read_stream(&store, &chain.stream).await.unwrap_err();
+        assert_eq!(store.get_ranges(&chain.stream), [chain.get_range(10, 29)]);
+
+        let progress = read_leaves(&store, status, held, unlogged).await.unwrap();
+        assert_eq!(progress.sequences.get_ranges(), [SequenceRange::new(10, 29)]);
+        assert_eq!(progress.sequences, progress.leaves.iter().map(|leaf| leaf.sequences).collect());
+    }
 }

@@ -1,0 +1,64 @@
+//! Has ranges logged again that a shard's trees list as logged, but of which an export finds no proof.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::ControlState;
+use cbb_format::{SequenceRange, SequenceSet, ShardId, StreamKey};
+use cbb_merkle::LogProofs;
+use cbb_protocol::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(crate) type StreamRanges = BTreeMap<StreamKey, SequenceSet>;
+
+/// Asks a shard's primary to add leaves over `ranges` to its next tree.
+#[derive(Serialize, Deserialize)]
+struct RequestRelog {
+    shard: ShardId,
+    ranges: StreamRanges,
+}
+
+impl Rpc for RequestRelog {
+    const METHOD: &'static str = "log.request_relog";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    type Response = ();
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    context.register(|context, RequestRelog { shard, ranges }| async move {
+        let mut requests = context.relog_requests.lock();
+        for (stream, sequences) in ranges {
+            let requested = requests.entry(shard).or_default().entry(stream).or_default();
+            sequences.get_ranges().iter().for_each(|&range| requested.insert(range));
+        }
+    });
+}
+
+impl Context {
+    /// Requests new leaves for the part of `logged` that `proofs` lack. If a request fails, the next export repeats it.
+    pub async fn request_relog(&self, state: &ControlState, logged: Vec<(StreamKey, SequenceSet)>, proofs: &LogProofs) {
+        let mut proven = BTreeMap::<_, SequenceSet>::new();
+        for leaf in proofs.iter_leaves() {
+            let sequences = SequenceRange::new(leaf.first_sequence, leaf.last_sequence);
+            proven.entry((leaf.chain, leaf.class)).or_default().insert(sequences);
+        }
+        let mut shards = BTreeMap::<ShardId, StreamRanges>::new();
+        for (stream, sequences) in logged {
+            let unproven = sequences.subtract(proven.entry((stream.chain.0, stream.class as u8)).or_default());
+            if let Some(robot) = state.robots.get(stream.robot).filter(|_| !unproven.is_empty()) {
+                shards.entry(robot.shard).or_default().insert(stream, unproven);
+            }
+        }
+        let requests = shards.into_iter().map(|(shard, ranges)| async move {
+            let primary =
+                state.shards.get(shard)?.replicas.into_iter().find(|&node| self.control.is_node_live(node))?;
+            self.mesh.call(primary, &RequestRelog { shard, ranges }, REQUEST_TIMEOUT).await.ok()
+        });
+        futures::future::join_all(Vec::from_iter(requests)).await;
+    }
+}
