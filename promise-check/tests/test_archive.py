@@ -59,3 +59,34 @@ def test_context_citation_may_differ_only_for_saved_unlisted_target(target, stat
     read = ArchiveRead(create_call(99), selection, create_answer(status))
     failed = list_failed_checkers(final, read)
     assert ("check_archive_gives_same_answers" not in failed) == is_accepted
+
+
+def is_archive_answer_accepted(final_events, archived_events, omitted_context_count=0):
+    selection = replace(FINAL_QUERY.selection, types=("other",))
+    final = replace(FINAL_QUERY, selection=selection, answer=replace(ANSWER, events=final_events))
+    archived = replace(ANSWER, events=archived_events, omitted_context_count=omitted_context_count)
+    failed = list_failed_checkers(final, ArchiveRead(create_call(99), selection, archived))
+    return "check_archive_gives_same_answers" not in failed
+
+
+def test_order_may_differ_only_around_context_event_with_other_bounds():
+    before, cause, effect, after = ANSWER.events
+    context = replace(after, context=True)
+    overlapping = replace(context, earliest=effect.earliest)
+    widened = replace(context, earliest=context.earliest - 1)
+    final = (before, cause, effect, context)
+    assert is_archive_answer_accepted(final, (before, cause, overlapping, effect))
+    assert not is_archive_answer_accepted(final, (before, cause, context, effect))
+    assert not is_archive_answer_accepted(final, (cause, before, effect, widened))
+    unbounded = replace(context, earliest=0)
+    assert not is_archive_answer_accepted(final, (before, effect, cause, unbounded))
+
+
+@pytest.mark.parametrize(
+    ("is_context", "omitted_count", "is_accepted"),
+    [(True, 1, True), (True, 0, False), (False, 1, False)],
+)
+def test_only_context_beyond_the_budget_may_be_absent(is_context, omitted_count, is_accepted):
+    first, *others = ANSWER.events
+    final = (replace(first, context=is_context), *others)
+    assert is_archive_answer_accepted(final, tuple(others), omitted_count) == is_accepted

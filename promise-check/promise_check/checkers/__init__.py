@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 
 from promise_check.checkers import (
     access,
+    archive,
     availability,
     coverage,
     durability,
@@ -33,8 +34,8 @@ CHECKERS: tuple[Checker, ...] = (
     durability.check_acknowledged_events_are_read,
     durability.check_observed_events_remain,
     durability.check_total_loss_is_reported,
-    durability.check_archive_gives_same_answers,
-    durability.check_restore_gives_same_answers,
+    archive.check_archive_gives_same_answers,
+    archive.check_restore_gives_same_answers,
     retention.check_holds_keep_their_answers,
     retention.check_retention_names_what_it_deletes,
     retention.check_expired_payloads_are_deleted,

@@ -2,11 +2,8 @@
 
 from collections.abc import Iterator, Mapping
 
-from msgspec.structs import asdict, replace
-
 from promise_check.checkers.violation import Violation
-from promise_check.history.answers import ListedEvent
-from promise_check.history.records import ArchiveRead, TotalLoss
+from promise_check.history.records import TotalLoss
 from promise_check.history.times import NEVER
 from promise_check.model.history import History
 from promise_check.model.selection import is_in_result, is_requested_robot, select_robots
@@ -51,57 +48,6 @@ def check_total_loss_is_reported(history: History) -> Iterator[Violation]:
         if reasons != {"recorder_loss"} or findings != {("recorder_loss", False)}:
             message = f"every copy is destroyed, and {loss.robot} has {reasons=}, {findings=}"
             yield Violation.from_call(loss.call, message)
-
-
-def check_archive_gives_same_answers(history: History) -> Iterator[Violation]:
-    reads = history.get_records(ArchiveRead)
-    return _find_changed_answers(history, [read for read in reads if not read.is_restored])
-
-
-def check_restore_gives_same_answers(history: History) -> Iterator[Violation]:
-    reads = history.get_records(ArchiveRead)
-    return _find_changed_answers(history, [read for read in reads if read.is_restored])
-
-
-def _find_changed_answers(history: History, reads: list[ArchiveRead]) -> Iterator[Violation]:
-    final_answers = {query.selection: answer for query, answer in history.answers if query.is_final}
-    for read in reads:
-        if read.answer is None:
-            yield Violation.from_exit(read.call)
-        elif read.selection in final_answers:
-            final = final_answers[read.selection]
-            final_events = {event.hash: event for event in final.events}
-            events = tuple(
-                _reconcile_context(history, event, final_events) for event in read.answer.events
-            )
-            expected, actual = asdict(final), asdict(replace(read.answer, events=events))
-            if fields := [name for name in expected if expected[name] != actual[name]]:
-                yield Violation.from_call(read.call, f"{fields=} differ from the final answer")
-
-
-def _reconcile_context(
-    history: History, event: ListedEvent, final_events: Mapping[str, ListedEvent]
-) -> ListedEvent:
-    """Take from the final answer what a context event may differ in.
-
-    That is true bounds, and whether a saved target that is not listed happened to be read.
-    """
-    recorded, final = history.events_by_hash.get(event.hash), final_events.get(event.hash, event)
-    if not event.context or recorded is None or len(event.citations) != len(final.citations):
-        return event
-    if event.earliest <= recorded.answered and recorded.sent <= event.latest:
-        event = replace(
-            event, earliest=final.earliest, latest=final.latest, time_basis=final.time_basis
-        )
-    citations = tuple(
-        replace(own, status=other.status)
-        if {own.status, other.status} == {"resolved", "unchecked"}
-        and own.hash in history.final_hashes
-        and own.hash not in final_events
-        else own
-        for own, other in zip(event.citations, final.citations, strict=True)
-    )
-    return replace(event, citations=citations)
 
 
 def _find_stale_answers(history: History, saved_times: Mapping[str, int]) -> Iterator[Violation]:

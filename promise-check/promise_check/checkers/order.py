@@ -3,24 +3,33 @@
 from collections.abc import Callable, Iterator
 
 from promise_check.checkers.violation import Violation
-from promise_check.history.records import Recorded
+from promise_check.history.answers import Answer
+from promise_check.history.records import Call, Recorded
 from promise_check.model.causality import CausalGraph
 from promise_check.model.history import History
 from promise_check.model.storage import create_stored_predicate, find_acknowledgement_times
 
 
 def check_causal_order(history: History) -> Iterator[Violation]:
+    return find_order_violations(
+        history, [(query.call, answer) for query, answer in history.answers]
+    )
+
+
+def find_order_violations(
+    history: History, answers: list[tuple[Call, Answer]]
+) -> Iterator[Violation]:
     """Follows every stored path, also through events and sites that the answer omits."""
     graph = CausalGraph(history)
     saved_times = find_acknowledgement_times(history)
-    for query, answer in history.answers:
+    for call, answer in answers:
         hashes = [event.hash for event in answer.events if event.hash in history.events_by_hash]
         events = [history.events_by_hash[event_hash] for event_hash in hashes]
-        is_stored = create_stored_predicate(saved_times, query.call.started, set(hashes))
+        is_stored = create_stored_predicate(saved_times, call.started, set(hashes))
         if inversion := _find_inversion(graph, events, is_stored):
             effect, cause = inversion
             message = f"{effect} precedes its cause {cause}, with {answer.order_confirmed=}"
-            yield Violation.from_call(query.call, message)
+            yield Violation.from_call(call, message)
 
 
 def check_chain_order(history: History) -> Iterator[Violation]:

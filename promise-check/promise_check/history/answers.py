@@ -65,6 +65,7 @@ class Answer(Struct, frozen=True):
     order_confirmed: bool
     elsewhere: tuple[str, ...]
     unlocated: tuple[str, ...]
+    omitted_context_count: int = 0
 
 
 class Summary(Struct, frozen=True):
