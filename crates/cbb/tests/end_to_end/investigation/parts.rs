@@ -218,26 +218,28 @@ async fn export_resumes_when_a_replica_is_unreachable_late_paused_or_killed() {
 async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_once() {
     let cluster = start_with_history().await;
     cluster.run("site create yard").await.assert_success();
-    let create_client = async |arguments: &str| {
+    // One client for each node. Each retries status 503, which a node answers until it has learned a new token.
+    let create_clients = async |arguments: &str| {
         cluster.run(&format!("token create {arguments} --output user.toml")).await.assert_success();
-        Client::new(&ClientConfig::load(&cluster.get_path("user.toml")).unwrap()).unwrap()
+        let config = ClientConfig::load(&cluster.get_path("user.toml")).unwrap();
+        let create_client = |endpoint| Client::new(&ClientConfig { endpoints: vec![endpoint], ..config.clone() });
+        Vec::from_iter(config.endpoints.iter().cloned().map(|endpoint| create_client(endpoint).unwrap()))
     };
-    let alice = create_client("alice --role investigator --site depot").await;
+    let alice = create_clients("alice --role investigator --site depot").await;
     let list_entries = async || cluster.run("audit --user alice --format json").await.parse_json()["entries"].take();
     // A busy node can refuse the plan, and each attempt is audited. What follows the plan is not.
-    let mut export = start_export(&alice, &ExportRequest::new(select_all())).await.unwrap();
+    let mut export = start_export(&alice[0], &ExportRequest::new(select_all())).await.unwrap();
     let entries = list_entries().await;
     assert_eq!(BTreeSet::from_iter(crate::harness::list_field(&entries, "action")), ["export"].into());
     export.read_to_end().await.unwrap();
     // An entry's `committed` changes by itself, and its hash covers all else.
     assert_eq!(crate::harness::list_field(&list_entries().await, "hash"), crate::harness::list_field(&entries, "hash"));
 
-    let ticket = &fetch_parts(&alice).await[0].ticket;
-    let list_refusals = async |client: &Client, request: &Request| {
+    let ticket = &fetch_parts(&alice[0]).await[0].ticket;
+    let list_refusals = async |clients: &[Client], request: &Request| {
         let mut codes = Vec::new();
-        for index in 0..3 {
-            codes
-                .push(client.with_single_endpoint(index).fetch_bytes(request).await.err().and_then(|it| it.get_code()));
+        for client in clients {
+            codes.push(client.fetch_bytes(request).await.err().map(|error| error.get_code().expect("a refusal")));
         }
         codes
     };
@@ -252,7 +254,7 @@ async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_o
         "alice --role investigator --site yard",
         "alice --role auditor --site depot",
     ] {
-        assert_eq!(list_refusals(&create_client(user).await, request).await, forbidden, "{user}");
+        assert_eq!(list_refusals(&create_clients(user).await, request).await, forbidden, "{user}");
     }
 
     let tokens = cluster.run("token list --format json").await.parse_json()["tokens"].take();
