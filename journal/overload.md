@@ -94,12 +94,66 @@ comparison at the higher.
   It is in the parent of the commit that added this section.
 - At the higher load urgent events were slow. The suspected cause is the site's memory for frames, behind which they wait, so a site's
   batches were then limited to 28 MiB in place of 40. The one run with that change also had
-  the refusals, and its urgent p99 was 55 s, so this is open.
+  the refusals, and its urgent p99 was 55 s. The next section has the cause.
+
+## Urgent events
+
+The memory for frames was not the cause: in a run with a log line for it, no live frame waited 500 ms. The robot had four faults, each
+with a test in `throttling.rs` that fails on the earlier code. Their shares of the delay were not measured apart.
+
+- An unsent urgent segment expired like any other, and as backlog waited for credit and for everything older. It now stays live for 60 s, and is sent first.
+- When the primary connection closed, the standby had often not heard of the throttle, so the whole queue became backlog.
+- An urgent event after 64 KiB of other events was not expedited.
+- One expedited segment made its whole batch pass the node's queue.
+
+`overload.toml --scale 2` with 25 s of overload, one run a row, on a noisy host:
+
+| Build | Conditions | Urgent p50; p99 | Goodput per 5 s, in thousands |
+|---|---|---|---|
+| Before | On disk, alone, just after the last row | 1.1; 31 s | 106, 244, 259, 347, 350 |
+| Before | Data on tmpfs, beside another run; the simulator lagged by 467 ms | 38; 176 s | 1, 4, 26, 96, 78 |
+| Those four fixed | On disk, beside another run | 8; 18 s | 17, 108, 149, 187, 322 |
+| And the longer timeouts below | On tmpfs, beside another run; stopped before its report | 16; 34 s from the seal | 1, 17, 29, 133, 163 |
+| The same | On disk, alone | 7; 14 s | 94, 140, 106, 174, 382 |
+
+Against the first row, the last halves the p99, **but its median and its goodput are worse**. One pair does not separate that from the host's drift.
+
+In the last row no urgent segment became backlog. A median of 2.9 s passed between its last send and the answer, and about as much
+between the seal and that send. Neither was traced. The nodes are saturated by 4,000 robots' small segments then, and read them in order.
+
+## Ten minutes at three times the capacity
+
+**The target is missed: goodput decays to almost nothing.** One core saves 20 GB in under two minutes, which was all of the disk. So a real-time
+process took 83%, and from 90 s on 86%, of the one core of the three nodes. 792 robots offered 118,000 events/s with payloads of 100 B, against a
+capacity of about 40,000. `live_budget_mib` was 8. Other benchmarks ran on the other cores.
+
+| Time | Goodput per 5 s, in thousands | Share of the best slice, 73,000 |
+|---|---|---|
+| To 85 s, with 17% of a core | 27 to 73 | 37% to 100% |
+| To 155 s | 24 to 49 | 33% to 67% |
+| To 280 s | 10 to 29 | 14% to 40% |
+| To 610 s | 0 to 10, mostly 1 | About 1% |
+
+With a whole core again the cluster recovered at once, at 118,000 to 398,000 events/s. The audit of all 71.8 million events was clean, and
+the largest node used 807 MiB. Urgent events had a p99 of 3.4 s for the first 200 s, and of 323 s over the whole run.
+
+Two profiles suggest two stages, and no counter confirmed either. At 220 s the profile was flat, with little verification: sockets, inventories
+and pending citations, all of which grow with backlog connections and holes. At 390 s the nodes mostly verified live segments and
+acknowledged almost none, while robots changed replicas and closed connections. A node still verifies what a closed connection had queued,
+and a large site's robot waits longer than the 30 s after which it hedges.
+
+Fixed costs and timeouts do not shrink with the core, so such small nodes exaggerate this. Two shorter runs showed that:
+
+- With the default budget, 14% of a core collapsed at once, to under 5,000 events/s, and 20% gave 53,000 to 68,000. The budget's floor of
+  2 MiB is then seconds of work, and calls to replicas time out after 3 s. With a floor of 256 KiB, 14% gave 20,000 to 31,000.
+- In that collapse, robots closed 5,000 silent primary connections in 75 s, and the nodes spent CPU on handshakes. A throttling node now gets 15 s
+  of silence in place of 3, and a timeout of the primary lengthens the next ones. That change was not measured alone.
 
 ## What remains
 
+- The decay above. The first things to try: drop what a closed connection has queued, hedge no segment of a node that still answers
+  time requests, and let the budget's floor follow the throughput while the node throttles.
 - The first 10 s miss 90% of the best slice. Small segments that were sent before the throttle are still saved one by one, and in a
   profile of those seconds a fifth of the core was the kernel's first touch of fresh pages.
-- No overload was run for ten minutes. After about three minutes a typical robot reaches 4 MiB, and from then on
-  backlog connections and holes return, at one hole per 4 MiB and one per urgent event or zone change.
+- Urgent events still take seconds at the start of an overload.
 - A robot of 0.1.0 does not wait for its answers, and hedges after 3 s. An overload with such robots was not measured.

@@ -102,6 +102,20 @@ paused, 152 and 258. Beside a compiler on all cores, the paused run had 295 and 
 When the CPU was the bottleneck, the window fell to 512 KiB and stayed there, since threads of a low weight hold their bytes for long,
 and a backlog drained at 58,000 events/s. So it keeps 4 MiB while the live event loop lags.
 
+## Admitted queries that queue
+
+Each request of the client was timed, under the load of the first section. Refusals were mostly quick. But six one-core nodes admitted 48
+queries, which then shared the cores, and replicas refused some of those after up to 26 s of work. A node now runs at most two queries per core. The runs
+set `max_running_queries = 2`, which is that limit on these nodes. One run a row, each beside another benchmark.
+
+| Running queries | Refusal by the coordinator: p50; p99 | By a replica: count; worst | Admitted plan: p50; p99 | With retries: p50; p99 | Given up, of 249 | Live p99 |
+|---|---|---|---|---|---|---|
+| 8, seed 4 | 13 ms; 2.2 s | 1,255; 26 s | 6.0; 35 s | 27; 63 s | 39 | 279 ms |
+| 2, seed 4 | 74 ms; 2.2 s | 7; 0.4 s | 1.1; 5.9 s | 3; 9 s | 0 | 225 ms |
+| 2, seed 6 | 21 ms; 2.2 s | 71; 2.6 s | 2.4; 9.6 s | 8; 33 s | 5 | 252 ms |
+
+The price is that on a node of one to three cores, fewer queries that wait for a slow replica fill all slots.
+
 ## The mechanisms
 
 | Before | Now |
