@@ -116,7 +116,10 @@ with a test in `throttling.rs` that fails on the earlier code. Their shares of t
 | And the longer timeouts below | On tmpfs, beside another run; stopped before its report | 16; 34 s from the seal | 1, 17, 29, 133, 163 |
 | The same | On disk, alone | 7; 14 s | 94, 140, 106, 174, 382 |
 
-Against the first row, the last halves the p99, **but its median and its goodput are worse**. One pair does not separate that from the host's drift.
+Against the first row, the last halves the p99, but its median and its goodput are worse. Three more runs, stopped when the load ended,
+put the goodput down to the host's drift: new 78, 191, 249, 365, 499; old 67, 169, 182, 309, 374; new 76, 182, 185, 309, 431. From the seal, the new
+build's urgent events took 3.1 s at the median and 8 to 9 s at the p99. **The worse median is unexplained.** And with the longer timeouts, the fleet's first
+connection took two progress lines of 5 s in all four runs, against one without them.
 
 In the last row no urgent segment became backlog. A median of 2.9 s passed between its last send and the answer, and about as much
 between the seal and that send. Neither was traced. The nodes are saturated by 4,000 robots' small segments then, and read them in order.
