@@ -101,7 +101,7 @@ async fn write_fixture() {
         cluster.nodes.kill_node(index).await.unwrap();
     }
     // Each repeated export has kept the bundle before it.
-    let kept_bundles = (1..).map(|number| cluster.get_path(&format!("incident.{number}.cbb")));
+    let kept_bundles = (1..).map(|number| cluster.get_path(format!("incident.{number}.cbb")));
     kept_bundles.take_while(|path| path.exists()).for_each(|path| std::fs::remove_file(path).unwrap());
     copy_files(&cluster.get_path(""), &target);
 }
