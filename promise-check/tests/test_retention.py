@@ -49,3 +49,17 @@ def test_detects_wrong_or_unnamed_deletion(query, expired_type):
 def test_detects_expired_payload_that_remains_without_hold():
     failed = list_failed_checkers(RetentionRead(FINAL_QUERY, ("brake",), ()))
     assert failed == {"check_expired_payloads_are_deleted"}
+
+
+@pytest.mark.parametrize(
+    ("index", "is_stored", "is_accepted"), [(0, True, True), (0, False, False), (1, True, False)]
+)
+def test_held_answer_may_drop_only_stored_event_from_outside(index, is_stored, is_accepted):
+    events = (FINAL_QUERY.answer.events[0], CAUSE, EFFECT)
+    after = change_answer(QUERY, events=events[:index] + events[index + 1 :])
+    reads = (after, FINAL_QUERY if is_stored else EXPIRED)
+    failed = list_failed_checkers(
+        change_answer(QUERY, events=events),
+        *(RetentionRead(query, ("brake",), HOLDS) for query in reads),
+    )
+    assert ("check_holds_keep_their_answers" not in failed) == is_accepted

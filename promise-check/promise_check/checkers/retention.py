@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from promise_check.checkers.violation import Violation
-from promise_check.history.answers import Answer
+from promise_check.history.answers import Answer, ListedEvent
 from promise_check.history.records import RetentionRead
 from promise_check.model.history import History
 
@@ -12,10 +12,18 @@ def check_holds_keep_their_answers(history: History) -> Iterator[Violation]:
     for read, before, after in _list_answers(history):
         if read.query.selection not in read.holds:
             continue
-        kept_events = [event for event in before.events if not event.context]
-        cited = {citation.hash for event in kept_events for citation in event.citations}
-        kept_events += [event for event in before.events if event.context and event.hash in cited]
+        selected = [event for event in before.events if not event.context]
+        kept_events = _add_cited_context(before, selected)
         listings = {event.hash: event for event in after.events}
+        # Tighter bounds can take an event from just outside the window out of the answer. It
+        # and its causes must then be unchanged in another answer after the same pass.
+        inside = [event for event in selected if not _is_outside(history, event, read)]
+        required = {event.hash for event in _add_cited_context(before, inside)}
+        for other in history.get_records(RetentionRead):
+            is_same_pass = (other.expired_types, other.holds) == (read.expired_types, read.holds)
+            for event in other.query.answer.events if is_same_pass and other.query.answer else ():
+                if event.hash not in required:
+                    listings.setdefault(event.hash, event)
         changed = [
             str(event)
             for event in kept_events
@@ -64,6 +72,19 @@ def check_expired_payloads_are_deleted(history: History) -> Iterator[Violation]:
         if events and not read.holds:
             message = f"{len(events)} expired payloads remain, first that of {events[0]}"
             yield Violation.from_call(read.query.call, message)
+
+
+def _add_cited_context(answer: Answer, events: list[ListedEvent]) -> list[ListedEvent]:
+    cited = {citation.hash for event in events for citation in event.citations}
+    return events + [event for event in answer.events if event.context and event.hash in cited]
+
+
+def _is_outside(history: History, event: ListedEvent, read: RetentionRead) -> bool:
+    """Return whether the true time of `event` is certainly outside the window of `read`."""
+    recorded, selection = history.events_by_hash.get(event.hash), read.query.selection
+    return recorded is not None and (
+        recorded.answered < selection.start or selection.end < recorded.sent
+    )
 
 
 def _list_answers(history: History) -> Iterator[tuple[RetentionRead, Answer, Answer]]:
