@@ -248,3 +248,94 @@ Neither lost data or gave a false answer.
   With it, seeds 209 and 207 (for 60 s) each passed once.
 
 The deterministic simulation passed 10,200 seeds at 9535722 (0 to 3,399, from 10,000 and from 40,000).
+
+## The fifth series
+
+Another model, which read none of the recorder's source, ran the check after the read path, the store, the scheduler, fork findings and
+the archive were rewritten. The binaries were release builds, the load was 10 to 50 on 32 cores, and faults started for 80 to 150 s.
+
+| What the check had stopped testing | Change |
+|---|---|
+| Its bundle reader skipped part sections, so the checks of withheld payloads and seeds saw little of a large bundle | It reads them, and refuses an unknown section |
+| No answer during a fault had a window over 3 s, so none had parts | From 40,000 events on, one client reads nearly the whole run, also with redaction and site scope |
+| No node ever exceeded its query memory or its context budget | `--query-memory-mib`, "16 MiB" below. It found O. The check does not observe whether a result spilled |
+| A forked chain has one finding | `check_fork_has_one_finding` |
+| A truncated audit log skipped its checker; `--cluster` accepted a status that omitted nodes | Both fail now |
+
+`--cluster` weakens no checker: it records no node fault, so nothing is excused as an outage. It does not read the nodes' logs or destroy every copy.
+
+Two trial runs, seeds 399 (16 MiB) and 400, used a build from shortly before 8a5b72e, and found N and O. These ran on 8a5b72e:
+
+| Seed | Nodes | Options | Robots × events/s | Node faults | Events | Bundles with parts | Defects |
+|---|---|---|---|---|---|---|---|
+| 202 | 4 | | 12 × 25 | 25 | 31,763 | 0 | None |
+| 209 | 5 | Retention, rotation, small limits | 15 × 25 | 19 | 37,272 | 1 | P |
+| 401 | 3 | Archive, retention, rotation | 18 × 70 | 20 | 82,734 | 9 | R |
+| 402 | 5 | Archive, small limits | 18 × 70 | 13 | 77,582 | 5 | None |
+| 403 | 4 | Retention, rotation, 16 MiB | 18 × 100 | 15 | 89,328 | 9 | O |
+| 404 | 3 | Archive, 16 MiB | 18 × 100 | 15 | 87,194 | 7 | R |
+| 405 | 5 | Rotation, time limits | 18 × 100 | 16 | 94,124 | 8 | None |
+| 406 | 4 | Archive, retention, small limits | 15 × 25 | 18 | 37,770 | 4 | S |
+| 407 | 5 | Small limits, 4 kinds of fault | 12 × 25 | 16 | 24,362 | 0 | None |
+| 408 | 3 | Archive, retention, rotation | 24 × 80 | 14 | 79,927 | 6 | None |
+| 409 | 3 | 3 kinds of fault | 36 × 10 | 17 | 30,446 | 0 | N |
+| 410 | 5 | Small limits, 4 kinds of fault | 15 × 25 | 14 | 32,085 | 0 | None |
+| 411 | 5 | Archive, rotation, small limits | 15 × 25 | 24 | 43,973 | 3 | None |
+| 412 | 4 | Retention, 7 kinds of fault | 18 × 100 | 24 | 77,568 | 8 | None |
+| 413 | 5 | Retention, rotation, small limits | 15 × 25 | 20 | 44,014 | 6 | None |
+| 414 | 5 | Small limits, 3 kinds of fault | 15 × 25 | 9 | 27,816 | 0 | None |
+| 415 | 5 | Small limits, 3 kinds of fault | 15 × 25 | 9 | 27,956 | 0 | N |
+| 416 | 5 | Small limits, 3 kinds of fault | 15 × 25 | 7 | 25,889 | 0 | None |
+
+| | Promise | Defect | Trigger | Fix |
+|---|---|---|---|---|
+| N | Life cycle | Uploads just after `robot revoke` had returned stayed unmarked | A node that had missed the revocation, and an agent that starts within the 200 ms margin | 1278503 |
+| O | Contents | Citations of a forked robot's acknowledged entries were `mismatch` | The context budget let only the other branch's segment be read | 0b2bc55 |
+| P | Provable | Ranges of three robots never entered the log, so both final exports exited 3 | Truncated files; seen once | 5880cd7 |
+| Q | Provable | While the witness was down, a window from before its robots' enrolment did not export | The simulator's backlog | The promise was narrowed |
+| R | Same in every tier | Eight concurrent events changed order; seven context events were omitted | Other bounds of context events; an exhausted budget | The promise was narrowed, and the checker with it |
+| S | One faulty node | One answer left 16 citations of acknowledged events `unchecked`, with `fork_absence_confirmed: false` | Its node's packets were dropped, and its shards moved; seen once | None |
+
+These ran on 60d26c6, which has those fixes:
+
+| Seed | Nodes | Options | Robots × events/s | Node faults | Events | Bundles with parts | Defects |
+|---|---|---|---|---|---|---|---|
+| 202 | 4 | | 12 × 25 | 25 | 31,352 | 0 | None |
+| 209 | 5 | Retention, rotation, small limits | 15 × 25 | 22 | 38,375 | 4 | None |
+| 401 | 3 | Archive, retention, rotation | 18 × 70 | 19 | 73,275 | 7 | None |
+| 403 | 4 | Retention, rotation, 16 MiB | 18 × 100 | 16 | 113,407 | 13 | None |
+| 404 | 3 | Archive, 16 MiB | 18 × 100 | 16 | 104,677 | 9 | None |
+| 406 | 4 | Archive, retention, small limits | 15 × 25 | 20 | 39,951 | 4 | None |
+| 409 | 3 | 3 kinds of fault | 36 × 10 | 18 | 31,722 | 0 | None |
+| 417 | 4 | Archive, retention, rotation, small limits | 15 × 25 | 23 | 36,076 | 2 | None |
+| 418 | 5 | Rotation, small limits, 16 MiB | 18 × 100 | 15 | 101,322 | 8 | None |
+| 419 | 3 | Retention, time limits | 24 × 40 | 16 | 66,322 | 7 | None; the check was wrong |
+| 420 | 5 | Archive, 16 MiB | 24 × 30 | 17 | 60,718 | 6 | None |
+| 421 | 5 | Archive, retention, rotation, small limits | 18 × 50 | 25 | 78,192 | 10 | None |
+
+A seed does not fix the timing, so the absence of P and S is weak evidence.
+
+### Real machines
+
+Six four-core servers without an archive ran `scenarios/peak.toml` at a scale of 0.08 from two machines, and the check ran on another, with
+18 × 60 events/s, rotation and 150 s. Two servers lost power, one after the other, and restarted 4 to 7 s later. No node logged a panic.
+
+| Build | Seed | Power losses | The check | The simulator's audit |
+|---|---|---|---|---|
+| 8a5b72e | 451 | The leader with 23 million events of backlog left; a second server during the storm | 94,729 events, clean | Failed: 21 exports did not verify (Q), because the check had stopped its witness. So it found only 21.1 of 33.7 million events |
+| 60d26c6 | 452 | The leader with 4.7 of 28.8 million left; the next leader after the storm | 97,932 events, **T** | Passed, with 33,523,212 events. The witness was started again for it. Its query p99 of 3.0 s disqualifies the speed figure |
+
+**T is open, and is a false claim.** One bundle gave `resolved` for a context event's citation of an entry that its robot had lost in a power cut.
+During that export the robot restarted and wrote another entry at the same sequence, which a second event cited, and which the bundle omitted.
+`omitted_targets` attests a chain and a sequence without a hash, so that attestation probably resolved both citations. No node was faulty, and the other answers
+were right. Four scripted attempts with a true and a wrong token of one position, both stored before the export, did not reproduce it.
+
+### Wrong guesses
+
+- The check let queries name a robot for its new site before the move, and counted the refusal "has never been in site" as a failure. The refusal is
+  true. The queries still race with the move, and only that message is accepted, only until the robot's first move to that site has returned.
+- In seed 419 it required a held answer to keep an event from 11 ms after the window, which left when its bounds tightened. Such an event must now
+  be unchanged in another answer after the same pass. The kept history passes that.
+- P was first attributed to an emptied node, which logged "skipping a lost part of the transparency log". An export had failed on the same range
+  before that disk was erased. Five further runs with the suspected faults did not reproduce it.
+- N did not reproduce without a node fault: 25 of 25 immediate uploads were marked.
