@@ -1078,9 +1078,10 @@ def choose_branch(
         trunk = sealed_branches[0]
         if entry.entry_class != SEALED:
             ancestors = trunk.get_entries_through(entry.sequence - 2)
-        elif (last := trunk.entries[-1]).sequence + 1 < entry.sequence:
-            if version == 1 or (entry.boot >= last.boot and entry.hlc > last.hlc):
-                return trunk
+        elif (last := trunk.entries[-1]).sequence + 1 < entry.sequence and (
+            version == 1 or (entry.boot >= last.boot and entry.hlc > last.hlc)
+        ):
+            return trunk
     return Branch(entry.chain, entry.entry_class, ancestors)
 
 
