@@ -31,6 +31,16 @@ Every failure was a bundle of a robot that had just forked.
 
 The simulation has no witness and no archive.
 
+## A pose in a missing span
+
+Seeds 1115 and 4521 failed P4 with a circle, and the check was wrong. In both, the robot entered the circle with a pose inside a
+`backlog_pending` span (sequences 7462 and 52). A later event without a pose was stored (7466 and 57), and every stored pose was outside.
+The answer named the robot as incomplete, and neither selected it nor called it `elsewhere`, as [location](location.md) decided.
+The check carried the missing pose forward to the stored event, and so required the selection.
+
+A pose now requires the selection only if its own event is outside the robot's missing spans, or was acknowledged and readable. The check of
+`elsewhere` still uses every pose. Exempting every incomplete robot would have left the selection from stored poses unchecked.
+
 ## Intervals before a fork is found
 
 Two of 3,870 seeds failed with an event that is dated up to 5 s early. A robot has just booted from an old image, and no fork is

@@ -8,6 +8,7 @@ use cbb_format::{Finding, FindingKind, RobotId};
 use crate::fleet::format_robot_name;
 use crate::investigator::Question;
 use crate::listing::{Listing, MissingSpan};
+use crate::site::Location;
 use crate::truth::{TrueEvent, Truth};
 
 /// An answer, with what was known when it was asked.
@@ -141,7 +142,9 @@ impl AnswerCheck<'_> {
         let is_knowable = |event: &TrueEvent| self.was_saved(event) || !self.truth.restored_robots.contains(&robot);
         let is_named = |event: &TrueEvent| {
             let can_lack = |span: &MissingSpan| !self.was_saved(event) || span.reason == Reason::ReplicasUnavailable;
-            spans.iter().any(|span| (span.from..=span.to).contains(&event.time) && can_lack(span))
+            // Spans are clipped to the window, and the pose in force can be older.
+            let time = event.time.max(summary.from);
+            spans.iter().any(|span| (span.from..=span.to).contains(&time) && can_lack(span))
         };
         let mut owed_events = events.filter(|(_, event)| is_knowable(event) && !is_named(event));
         let has_area = !selection.zones.is_empty() || selection.near.is_some();
@@ -149,7 +152,12 @@ impl AnswerCheck<'_> {
         if let Some((_, event)) = visit.filter(|_| summary.elsewhere.contains(&name)) {
             return Err(format!("P4: {} is in the area, and its robot is called elsewhere", describe_event(event)));
         }
-        if has_area && visit.is_none() && !summary.selected.contains(&name) {
+        // A pose in a missing span cannot select its robot, even if it is still in force at a stored event.
+        let has_stored_visit = owed_events.clone().any(|(_, TrueEvent { location, .. })| {
+            let is_pose_missing = location.pose_event.is_some_and(|index| is_named(&self.truth.events[index]));
+            Location { point: location.point.filter(|_| !is_pose_missing), ..*location }.is_in_area(selection)
+        });
+        if has_area && !has_stored_visit && !summary.selected.contains(&name) {
             return Ok(());
         }
         let is_missing = |(index, event): &(usize, &TrueEvent)| {

@@ -157,7 +157,11 @@ impl SimulatedRobot {
             self.observer.truth.lock().overflowed_robots.insert(self.index);
             return;
         };
-        self.location = Location { zone, point: point.or(self.location.point.filter(|_| zone == self.location.zone)) };
+        self.location = Location {
+            zone,
+            point: point.or(self.location.point.filter(|_| zone == self.location.zone)),
+            pose_event: has_pose.then(|| self.observer.truth.lock().events.len()).or(self.location.pose_event),
+        };
         self.last_event = Some(self.observer.truth.lock().add_event(TrueEvent {
             robot: self.index,
             token: receipt.token,

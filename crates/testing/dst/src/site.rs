@@ -29,6 +29,8 @@ impl Reporting {
 pub struct Location {
     pub zone: Option<&'static str>,
     pub point: Option<[f64; 2]>,
+    /// The index in the truth of the last event with a pose, which reported `point`.
+    pub pose_event: Option<usize>,
 }
 
 impl Location {

@@ -21,6 +21,11 @@ fn keeps_every_promise_in_seeds_10_to_19() {
 }
 
 #[test]
+fn accepts_an_unselected_robot_whose_pose_in_the_area_is_in_a_missing_span() {
+    check_seeds(4521..4522);
+}
+
+#[test]
 fn finds_each_injected_defect() {
     let cases = [
         (Defect::SwappedEvents, "P3:", "precedes its ancestor"),
