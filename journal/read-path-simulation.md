@@ -53,3 +53,14 @@ Linking already started a new branch at such a hole if it had expired. It now do
 
 A new branch without an anchor, whose old branch had restarted too, leaves neither sign. Its evidence is then that of an honest
 robot with a backlog.
+
+## Missing events before a fork is found
+
+Seed 6221 omitted acknowledged events from 20 answers. A robot returned to an image from before a burst, so its new branch stayed
+far below the stored part of the old one. Without a common sequence number, a replica holds both as one branch with a hole. The
+window search assumed that time ascends with the sequence, and so stopped before one branch or started after the other. Nothing was
+lost: the final export of the whole run listed every event. The check was right.
+
+The index now applies the rule of linking: if the boot or the `hlc` decreases across a hole, each hash-linked range is searched
+separately, and neither seals nor skipped entries replace the entries. A stream without holes needs no further lookup, and a hole needs two
+per check, none in the cold tier. The scan in `scan.rs` still treats a stream as forked only once its records conflict.

@@ -323,10 +323,11 @@ fn look_up_window(
         Need::Window { .. } | Need::OutOfService => find_losses(index, &summaries[narrowed.bracketed.clone()])?,
         _ => Vec::new(),
     };
+    let has_branches = index.has_branches()?;
     let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
         && status.key.class == StreamClass::Sealed
         && losses.is_empty()
-        && !status.is_forked;
+        && !has_branches;
     let needs_window = matches!(subject.need, Need::Window { .. });
     let (mut regions, run) = (scope.get_area().list_regions(), &summaries[narrowed.bracketed.clone()]);
     regions.iter_mut().zip(caches).for_each(|(region, cache)| region.set_cache(cache.clone()));
@@ -371,7 +372,7 @@ fn look_up_window(
         needed = needed.subtract(&undated);
     }
     let mut skippable = SkippedEntries::default();
-    if !scope.types.is_empty() && is_read && losses.is_empty() && undated.is_empty() && !status.is_forked {
+    if !scope.types.is_empty() && is_read && losses.is_empty() && undated.is_empty() && !has_branches {
         let filter = TypeFilter { types: &scope.types, window: scope.window, policy: &policy };
         skippable = match refined {
             Some(_) => filter.find_skippable(&parts, narrowest),

@@ -216,6 +216,25 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn window_needs_each_branch_of_a_fork_whose_records_do_not_overlap() {
+        let mut slow = TestChain::generate(1, 40);
+        let mut fast = slow.fork_at(30);
+        fast.extend_to(400);
+        slow.interval *= 100;
+        slow.extend_to(100);
+        let slow_records = (0..10).map(|index| slow.build_record(index * 10, index * 10 + 9));
+        let store = open_store_with(slow_records.chain([fast.build_record(300, 399)]).collect()).await;
+        assert!(!store.list_streams(fast.stream.robot)[0].is_forked);
+        for (chain, sequence) in [(&slow, 55), (&fast, 325)] {
+            let window = Window { from: chain.get_time(sequence - 1), to: chain.get_time(sequence + 1) };
+            let locate =
+                move |index: &StreamIndex<'_>, _: &()| Ok(locate_window(index, window, &ClockPolicy::new(0, 0))?.1);
+            let narrowed = store.search_streams(vec![(chain.stream, ())], locate).await.unwrap().remove(0);
+            assert!(narrowed.to_sequence_set().contains(sequence), "sequence={sequence}, {narrowed:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn proven_range_of_a_fork_does_not_end_at_an_anchor_of_the_other_branch() {
         let mut slow = TestChain::generate(1, 40);
         let mut fast = slow.fork_at(30);

@@ -18,6 +18,27 @@ pub struct ProvenRange {
 }
 
 impl StreamIndex<'_> {
+    /// Returns whether the stream has several branches, or a hole across which the boot or the `hlc` decreases.
+    /// Such a hole separates two branches of a fork that have no sequence number in common yet.
+    pub fn has_branches(&self) -> Result<bool, SearchInterrupt> {
+        let snapshot = self.0.snapshot;
+        if snapshot.branches.len() > 1 {
+            return Ok(true);
+        }
+        let search = self.0.without_extents();
+        let find_block = |sequence, order| search.find(SequenceRange::new(sequence, sequence), order, |_| true);
+        for pair in snapshot.linked_ranges.windows(2) {
+            let before = find_block(pair[0].1.last, Order::Descending)?;
+            if let Some((before, after)) = before.zip(find_block(pair[1].1.first, Order::Ascending)?) {
+                let (before, after) = (before.get_summary().last, after.get_summary().first);
+                if after.boot < before.boot || after.hlc < before.hlc {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the range of each branch that can hold entries between `from` and `to`.
     ///
     /// A branch of a forked stream can hold unlinked ranges of different writers, whose anchors prove
@@ -41,9 +62,9 @@ impl StreamIndex<'_> {
             Ok(ProvenRange { branch, sequences, anchor_block: after.or(before).map(BlockSummary) })
         };
         let snapshot = self.0.snapshot;
-        match &snapshot.forked_ranges[..] {
-            [] => snapshot.branches.iter().map(|&branch| find_range((branch, SequenceRange::ALL))).collect(),
-            ranges => ranges.iter().copied().map(find_range).collect(),
+        match self.has_branches()? {
+            false => snapshot.branches.iter().map(|&branch| find_range((branch, SequenceRange::ALL))).collect(),
+            true => snapshot.linked_ranges.iter().copied().map(find_range).collect(),
         }
     }
 

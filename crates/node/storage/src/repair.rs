@@ -152,7 +152,7 @@ impl<'a> Repair<'a> {
                 catalog: catalog.clone(),
                 recent: Vec::new(),
                 branches: Default::default(),
-                forked_ranges: Vec::new(),
+                linked_ranges: Vec::new(),
             };
             let mut search = Search::new(self.disk, &snapshot, true);
             (search.includes_obsolete, search.reads_extents) = (true, false);

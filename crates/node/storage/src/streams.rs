@@ -221,13 +221,13 @@ impl Streams {
         let stream = partition.find_index(key).map(|index| &partition.streams[index as usize]);
         let recent = stream.iter().flat_map(|stream| &stream.recent);
         let layers = stream.iter().flat_map(|stream| stream.durable.get_layers());
-        let forked = stream.iter().map(|stream| &stream.durable).filter(|ranges| ranges.get_layers().len() > 1);
+        let fragmented = stream.iter().map(|stream| &stream.durable).filter(|ranges| ranges.iter().nth(1).is_some());
         Snapshot {
             stream: *key,
             catalog: partition.catalog.clone(),
             recent: recent.map(|(_, node)| node.clone()).collect(),
             branches: layers.map(|(layer, _)| layer.branch).collect(),
-            forked_ranges: forked
+            linked_ranges: fragmented
                 .flat_map(|ranges| ranges.iter())
                 .map(|(layer, range)| (layer.branch, range.sequences))
                 .collect(),

@@ -80,8 +80,8 @@ pub(crate) struct Snapshot {
     pub recent: Vec<Node>,
     /// The branches that hold a record.
     pub branches: smallvec::SmallVec<[u32; 2]>,
-    /// The hash-linked ranges of each branch, if there are several branches.
-    pub forked_ranges: Vec<(u32, SequenceRange)>,
+    /// The hash-linked ranges of each branch, if there are several ranges.
+    pub linked_ranges: Vec<(u32, SequenceRange)>,
 }
 
 /// Why a search did not finish.
@@ -127,6 +127,11 @@ impl<'a> Search<'a> {
             pinned_pages: None,
             roots: OnceCell::new(),
         }
+    }
+
+    /// Returns a search of the same snapshot that does not access the cold tier.
+    pub fn without_extents(&self) -> Self {
+        Self { reads_extents: false, ..Self::new(self.disk, self.snapshot, self.can_block) }
     }
 
     /// Returns the disk, if this search may read its data files.

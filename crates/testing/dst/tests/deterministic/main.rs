@@ -26,6 +26,11 @@ fn accepts_an_unselected_robot_whose_pose_in_the_area_is_in_a_missing_span() {
 }
 
 #[test]
+fn lists_both_branches_of_a_fork_that_have_no_common_sequence_number() {
+    check_seeds(6221..6222);
+}
+
+#[test]
 fn finds_each_injected_defect() {
     let cases = [
         (Defect::SwappedEvents, "P3:", "precedes its ancestor"),
