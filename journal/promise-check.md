@@ -318,12 +318,16 @@ A seed does not fix the timing, so the absence of P and S is weak evidence.
 ### Real machines
 
 Six four-core servers without an archive ran `scenarios/peak.toml` at a scale of 0.08 from two machines, and the check ran on another, with
-18 × 60 events/s, rotation and 150 s. Two servers lost power, one after the other, and restarted 4 to 7 s later. No node logged a panic.
+18 × 60 events/s, rotation and 130 to 150 s. Two servers lost power, one after the other, and restarted 3 to 7 s later. No node logged a panic.
 
 | Build | Seed | Power losses | The check | The simulator's audit |
 |---|---|---|---|---|
-| 8a5b72e | 451 | The leader with 23 million events of backlog left; a second server during the storm | 94,729 events, clean | Failed: 21 exports did not verify (Q), because the check had stopped its witness. So it found only 21.1 of 33.7 million events |
-| 60d26c6 | 452 | The leader with 4.7 of 28.8 million left; the next leader after the storm | 97,932 events, **T** | Passed, with 33,523,212 events. The witness was started again for it. Its query p99 of 3.0 s disqualifies the speed figure |
+| 8a5b72e | 451 | The leader and a second server, both during the storm | 94,729 events, clean | Failed: 21 exports did not verify (Q), because the check had stopped its witness. So it found only 21.1 of 33.7 million events |
+| 60d26c6 | 452 | The leader at about the storm's end; the next leader after it | 97,932 events, **T** | Passed, with 33,523,212 events. The witness was started again for it. Its query p99 of 3.0 s disqualifies the speed figure |
+| 60d26c6 | 453 | The leader with about 7 of 29 million events of backlog left; the next leader after the storm | 76,387 events, clean | Passed, with 33,525,680 events; the query p99 was 3.7 s |
+
+Seed 453 ran because the first power loss of 452 came too late. In it, `cbb status` still showed a backlog of 4.5 million events
+20 s after the simulator's robots had none. No checker reads that figure.
 
 **T is open, and is a false claim.** One bundle gave `resolved` for a context event's citation of an entry that its robot had lost in a power cut.
 During that export the robot restarted and wrote another entry at the same sequence, which a second event cited, and which the bundle omitted.
