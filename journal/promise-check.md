@@ -329,10 +329,12 @@ Six four-core servers without an archive ran `scenarios/peak.toml` at a scale of
 Seed 453 ran because the first power loss of 452 came too late. In it, `cbb status` still showed a backlog of 4.5 million events
 20 s after the simulator's robots had none. No checker reads that figure.
 
-**T is open, and is a false claim.** One bundle gave `resolved` for a context event's citation of an entry that its robot had lost in a power cut.
+**T is a false claim.** One bundle gave `resolved` for a context event's citation of an entry that its robot had lost in a power cut.
 During that export the robot restarted and wrote another entry at the same sequence, which a second event cited, and which the bundle omitted.
 `omitted_targets` attests a chain and a sequence without a hash, so that attestation probably resolved both citations. No node was faulty, and the other answers
 were right. Four scripted attempts with a true and a wrong token of one position, both stored before the export, did not reproduce it.
+The code confirms that path: a token whose position was empty is not looked up again, and a later round can confirm another token there.
+A position that two looked-up tokens name is now read, and never attested. Only the selection of such tokens has a test; none forces the race.
 
 ### Wrong guesses
 

@@ -94,6 +94,15 @@ impl OmittedTargets {
         listed.dedup();
     }
 
+    /// Removes the entry at `sequence` of `chain`, if it was added.
+    pub fn remove(&mut self, chain: &ChainId, sequence: u64) {
+        let Some(listed) = self.0.get_mut(chain) else { return };
+        listed.retain(|&other| other != sequence);
+        if listed.is_empty() {
+            self.0.remove(chain);
+        }
+    }
+
     /// Returns whether the target of `token` was added.
     pub fn contains(&self, token: &Token) -> bool {
         self.0.get(&token.chain).is_some_and(|sequences| sequences.binary_search(&token.sequence).is_ok())

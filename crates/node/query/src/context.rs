@@ -38,10 +38,25 @@ async fn take_new_targets(loader: &mut Loader<'_>) -> Result<MissingTargets, Que
     let forked_chains = BTreeSet::from_iter(contradicted.map(|token| token.chain_prefix));
     let forked_tokens = looked_up.iter().filter(|token| forked_chains.contains(&token.chain_prefix));
     targets.required.extend(forked_tokens.filter(|token| loaded.binary_search(token).is_err()));
+    insert_sorted(looked_up, &targets.cited);
+    // An attestation names a position and no hash, so it would resolve every token of that position. Those are read.
+    let conflicting = list_conflicting_tokens(looked_up);
+    targets.cited.retain(|token| conflicting.binary_search(token).is_err());
+    targets.required.extend(conflicting.iter().filter(|token| loaded.binary_search(token).is_err()));
     targets.required.sort();
     targets.required.dedup();
-    insert_sorted(looked_up, &targets.cited);
+    for (chain, run) in group_by_chain(loader.session, &conflicting) {
+        let omitted = &mut Arc::make_mut(&mut loader.header).omitted_targets;
+        run.iter().for_each(|token| omitted.remove(&chain, token.sequence));
+    }
     Ok(targets)
+}
+
+/// Returns those of the sorted, distinct `tokens` that share their chain and sequence with another.
+fn list_conflicting_tokens(tokens: &[CitedEntry]) -> Vec<CitedEntry> {
+    let positions =
+        tokens.chunk_by(|left, right| (left.chain_prefix, left.sequence) == (right.chain_prefix, right.sequence));
+    positions.filter(|tokens| tokens.len() > 1).flatten().copied().collect()
 }
 
 /// Looks up the citations of entries that were loaded after [`load_context`]. It loads only the
@@ -201,4 +216,19 @@ async fn omit_confirmed_targets(
         omitted.extend(chain, run.iter().map(|token| token.sequence));
     }
     Ok(CheckedTargets { confirmed, contradicted })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_only_tokens_that_share_a_position() {
+        let tokens = [(1, 7, 1, 10), (1, 8, 1, 11), (1, 8, 2, 12), (2, 8, 1, 13), (2, 9, 1, 14), (2, 9, 1, 15)]
+            .map(|(chain_prefix, sequence, boot, digest)| CitedEntry { chain_prefix, sequence, boot, digest });
+
+        let digests = Vec::from_iter(list_conflicting_tokens(&tokens).iter().map(|token| token.digest));
+
+        assert_eq!(digests, [11, 12, 14, 15]);
+    }
 }
