@@ -51,3 +51,36 @@ otherwise idle 32-core Intel Xeon. Every audit was clean.
 
 The regression did not reproduce. The machine, build profile and commit differ from the runs above, so their cause remains unknown.
 The new version's third run is no gain: it fell behind and stored 187 bytes per event instead of 240, which suggests larger segments.
+
+## After the second round
+
+The 32-core AMD EPYC machine again, with `fast` builds in three alternating runs, old before new. Every audit was clean. New is 60d26c6 for the peak and
+the steady load, and 27029ca for the others.
+
+| Load | Measure | Old | New |
+|---|---|---|---|
+| Peak | Events per core-second | 266,559; 295,744; 328,206 | 231,096; 262,507; 278,448 |
+| | Drain, s | 30.6; 29.1; 19.2 | 45.6; 35.8; 32.0 |
+| | Live p99, ms | 2,228; 2,130; 1,950 | 182; 303; 211 |
+| | Investigation p99, ms | 1,322; 1,438; 1,176 | 411; 448; 930 |
+| Steady | Events per second | 901,855; 905,191; 791,358 | 843,141; 848,442; 860,925 |
+| | Server cores | 9.36; 9.39; 9.00 | 8.19; 8.49; 7.24 |
+| | Live p99, ms | 193; 166; 2,884 | 1,040; 1,008; 746 |
+| Archive | Events per core-second | 53,425; 42,786; 55,392 | 68,019; 56,832; 59,172 |
+| | Live p99, ms | 127; 180; 483 | 205; 156; 1,540 |
+| Idle | Server cores | 1.21; 1.49; 1.27 | 0.70; 0.84; 2.10 |
+
+The last new run of the archive and of idle robots waited 816 s for the host. The steady load has now fallen behind on this machine in both rounds, so it
+should be taken as a regression. It was not profiled there.
+
+Release builds on an 8-core machine, with `peak.toml --scale 0.04`, alternating with the baseline ca947bb:
+
+| | ca947bb | ce7bf18 | 60d26c6 |
+|---|---|---|---|
+| Events per core-second | 263,378; 283,702; 280,868 | 519,275; 544,494; 496,676 | 568,818; 515,506; 519,524 |
+| Drain, s | 16.7; 14.9; 15.0 | 8.4; 7.5; 8.8 | 7.0; 7.5; 6.8 |
+| Live p99, ms | 270; 205; 246 | 133; 131; 133 | 135; 135; 137 |
+| Investigation p99, ms | 1,004; 1,002; 1,637 | 151; 172; 188 | 186; 184; 207 |
+
+The same three with 8a5b72e as the newest, on `steady.toml --scale 0.15`, gave 63, 62 and 61; 89, 76 and 85; and 89, 81 and 86 thousand events per core-second.
+The other 8-core rows of `docs/performance.md` are of 8a5b72e too.

@@ -124,3 +124,6 @@ ClickHouse. On the steady load, every run of the first column and one run of eac
 
 In the first column, Kafka's runs with large batches rose one after the other, so the JVM was probably still compiling. The
 second has four more runs to warm up. Its steady runs rise too, by 12% in both columns, so a long-running broker may do better.
+
+A release build of 60d26c6 gave 499,000 against Kafka's 416,000 in the storm, 113,000 against 79,000 on the steady load, and 124 ms against
+ClickHouse's 153. Its first steady comparison ended with an error of Kafka's admin client, "Broker handle destroyed", and was repeated.
