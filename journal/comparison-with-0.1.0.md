@@ -71,7 +71,8 @@ the steady load, and 27029ca for the others.
 | Idle | Server cores | 1.21; 1.49; 1.27 | 0.70; 0.84; 2.10 |
 
 The last new run of the archive and of idle robots waited 816 s for the host. The steady load has now fallen behind on this machine in both rounds, so it
-should be taken as a regression. It was not profiled there.
+should be taken as a regression. It was not profiled there. Alone on the idle Intel machine, release builds again showed none: ce7bf18 took 7.51, 7.36 and 7.81 cores
+with a live p99 of 324, 270 and 250 ms, and c9723ef took 7.40, 7.54 and 7.15 with 201, 260 and 287.
 
 Release builds on an 8-core machine, with `peak.toml --scale 0.04`, alternating with the baseline ca947bb:
 

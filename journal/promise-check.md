@@ -336,6 +336,19 @@ were right. Four scripted attempts with a true and a wrong token of one position
 The code confirms that path: a token whose position was empty is not looked up again, and a later round can confirm another token there.
 A position that two looked-up tokens name is now read, and never attested. Only the selection of such tokens has a test; none forces the race.
 
+### After the last fixes
+
+c9723ef has the fix of T, and that of [events missing before a fork is found](read-path-simulation.md#missing-events-before-a-fork-is-found). Its release
+build ran the twelve seeds and options of 60d26c6 again, two at a time on 8-core machines. Ten were clean. **Two failed, and both are open.**
+
+| Seed | Failure | What is known |
+|---|---|---|
+| 401 | `cbb audit` exited 3 at the end | One of 42 entries of a node's audit chain had no intact copy, and the command said so. The faults included flipped bits, an erased disk and truncated files. Not traced |
+| 404 | The archived and the restored answer differed from the hot one | All had the same 41,513 events. Ten context events differed, and the four that were read only by bounds 201 ns narrower on each side, which the docs allow. Why the check refused them was not established |
+
+Seed 454 ran on real machines as above, and two servers lost power 2 and 35 s into the storm. The check was clean with 84,184 events, and the simulator's audit
+passed with 33,524,034.
+
 ### Wrong guesses
 
 - The check let queries name a robot for its new site before the move, and counted the refusal "has never been in site" as a failure. The refusal is

@@ -64,3 +64,12 @@ lost: the final export of the whole run listed every event. The check was right.
 The index now applies the rule of linking: if the boot or the `hlc` decreases across a hole, each hash-linked range is searched
 separately, and neither seals nor skipped entries replace the entries. A stream without holes needs no further lookup, and a hole needs two
 per check, none in the cold tier. The scan in `scan.rs` still treats a stream as forked only once its records conflict.
+
+## Ten thousand seeds
+
+About 9,200 seeds of 60d26c6 found 1115, 3733, 4521 and 6221. Seed 3733 passes with the corrected check of poses. Seeds 0 to 9,999 then ran on c9723ef, and one failed.
+
+**Seed 4920 is open.** Three exports over 8 s gave a bundle that does not verify: the seal at entry 290 of a robot "is not the one that was logged". The seed has four boots
+from old images. A guess is that the robot sealed that entry twice, and that the log has one seal and the bundle the other. It is not known whether 60d26c6 fails it too.
+
+One process ran out of 32 GB after about a thousand seeds, so each now ran twenty. That growth was not traced.
