@@ -31,4 +31,4 @@ In an hour's soak a node grew from 0.94 to 1.3 GiB. Heap profiles of two shorter
 The four caches hold 448 MiB, which is about the growth. Most of that was useless with a short hot period: the metadata and index pages of
 files that the archive had replaced stayed until newer ones evicted them. The garbage collector now evicts them (2b508e6), with one scan for
 all files that went in 5 s. The cold blocks and pages and the log's records still fill their limits over time. Findings grow with the faults, up to their own limit.
-The hour's soak was not run again.
+The hour's soak of 8a5b72e, now with holds and retention, audited 106 million events without a violation. Its mean memory was flat only in the last twenty minutes, at 760 MiB.
