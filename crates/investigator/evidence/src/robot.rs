@@ -104,6 +104,17 @@ impl DecodedRobot {
         options: DecodeOptions,
         executor: &impl Executor,
     ) -> Result<Self, EvidenceError> {
+        Self::decode_with_batches(header, evidence, Vec::new(), options, executor)
+    }
+
+    /// Evaluates `evidence` and `batches` together. A presence record is invalid without its shutdown entries.
+    pub(crate) fn decode_with_batches(
+        header: &EvidenceHeader,
+        evidence: RobotEvidence,
+        batches: Vec<SegmentBatch>,
+        options: DecodeOptions,
+        executor: &impl Executor,
+    ) -> Result<Self, EvidenceError> {
         let RobotEvidence { record, segments, presence, is_available, findings } = evidence;
         let decoder = SegmentDecoder { header, record: &record, options };
         decoder.verify_seals(presence.iter().flat_map(PresenceRecord::iter_seals))?;
@@ -123,7 +134,7 @@ impl DecodedRobot {
             options,
             clock_error_bound_ns: 0,
         };
-        robot.relink(header)?;
+        robot.add_batches(header, batches)?;
         Ok(robot)
     }
 

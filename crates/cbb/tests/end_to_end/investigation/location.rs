@@ -77,3 +77,19 @@ async fn selects_every_robot_that_its_record_does_not_place_outside() {
     found.sort_unstable();
     assert_eq!(found, ["far", "nested", "parked", "returning"]);
 }
+
+#[tokio::test]
+async fn client_evaluates_zone_query_although_a_robot_elsewhere_restarted() {
+    let cluster = start_with_robots("", &["cart", "forklift"]).await;
+    record_event(&cluster, "cart", json!({"type": "charge", "zone": "charger"})).await;
+    close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    let start = Timestamp::now();
+    // The command evaluates an answer of at least 1,000 events itself.
+    record_with(&cluster, "forklift", "", &vec![json!({"type": "decision", "zone": "dock"}); 1500]).await;
+    let window = close_window(&cluster, start, &["cart", "forklift"]).await;
+    record_event(&cluster, "cart", json!({"type": "charge", "zone": "charger"})).await;
+
+    let answer = run_query(&cluster, &format!("{window} --zone dock")).await;
+    assert_eq!(answer["event_count"], 1500);
+    assert_eq!((&answer["elsewhere"], &answer["incomplete"]), (&json!(["cart"]), &json!([])));
+}

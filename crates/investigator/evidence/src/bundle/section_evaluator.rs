@@ -10,7 +10,7 @@ use super::container::{SectionKind, get_body};
 use super::part::PartReader;
 use super::registry_section::decode_registry;
 use super::robot_section::decode_robot_section;
-use crate::{Answer, DecodeOptions, Evidence, Executor, SegmentBatch, VerifyError, assemble, decode_robot};
+use crate::{Answer, DecodeOptions, DecodedRobot, Evidence, Executor, SegmentBatch, Serial, VerifyError, assemble};
 
 /// Beyond this many uncompressed bytes, no payloads are kept, and a reader decompresses them again.
 const MAX_KEPT_BYTES: usize = 128 << 20;
@@ -63,8 +63,7 @@ impl SectionEvaluator {
         let mut robots = Vec::from_iter(self.evidence.robots.iter().map(|robot| (robot, Vec::new())));
         sections.into_iter().for_each(|section| robots[section.robot_index].1.push(section.batch));
         let robots = executor.try_map(robots, |(evidence, batches)| {
-            let mut robot = decode_robot(header, evidence.clone(), self.options)?;
-            if batches.is_empty() { Ok(robot) } else { robot.add_batches(header, batches).map(|()| robot) }
+            DecodedRobot::decode_with_batches(header, evidence.clone(), batches, self.options, &Serial)
         })?;
         let answer = assemble(header.clone(), robots)?;
         claims.check(&Claims::new(answer.get_summary()))?;
