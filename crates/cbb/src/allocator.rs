@@ -1,11 +1,7 @@
 //! The memory allocator. `journal/ingest-speed.md` compares it with the alternatives.
 
-use std::ffi::{c_uint, c_void};
 use std::ptr::null_mut;
-use std::sync::OnceLock;
 use std::time::Duration;
-
-use tikv_jemalloc_sys::extent_hooks_t;
 
 /// Above this resident size, a node returns its freed pages to the kernel.
 const PURGE_THRESHOLD_BYTES: u64 = 1536 << 20;
@@ -30,43 +26,6 @@ pub fn disable_page_retention() {
         let (value, size) = ((&raw mut decay_ms).cast(), size_of::<isize>());
         // SAFETY: both settings take an `ssize_t`, and the old value is not requested. A refusal only costs memory.
         unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), value, size) };
-    }
-}
-
-/// Asks for huge pages for all later memory. A command that evaluates an answer touches hundreds of
-/// megabytes once, and small pages cost it a quarter of its time (`journal/streaming-exports.md`).
-pub fn enable_huge_pages() {
-    static DEFAULT_HOOKS: OnceLock<extent_hooks_t> = OnceLock::new();
-    unsafe extern "C" fn allocate_extent(
-        hooks: *mut extent_hooks_t,
-        address: *mut c_void,
-        size: usize,
-        alignment: usize,
-        zero: *mut bool,
-        commit: *mut bool,
-        arena: c_uint,
-    ) -> *mut c_void {
-        // SAFETY: the arguments are jemalloc's own, and the advice changes no contents.
-        DEFAULT_HOOKS.get().and_then(|default| default.alloc).map_or(null_mut(), |allocate| unsafe {
-            let extent = allocate(hooks, address, size, alignment, zero, commit, arena);
-            if !extent.is_null() {
-                let _ = rustix::mm::madvise(extent, size, rustix::mm::Advice::LinuxHugepage);
-            }
-            extent
-        })
-    }
-    let names = [c"arena.0.extent_hooks", c"arena.1.extent_hooks", c"arena.2.extent_hooks", c"arena.3.extent_hooks"];
-    let (mut hooks, mut size) = (null_mut::<extent_hooks_t>(), size_of::<*mut extent_hooks_t>());
-    // SAFETY: the setting is a pointer to hooks that are never freed, like the new ones. A refusal only costs time.
-    unsafe {
-        if tikv_jemalloc_sys::mallctl(names[0].as_ptr(), (&raw mut hooks).cast(), &raw mut size, null_mut(), 0) != 0 {
-            return;
-        }
-        let default_hooks = *DEFAULT_HOOKS.get_or_init(|| *hooks);
-        hooks = Box::into_raw(Box::new(extent_hooks_t { alloc: Some(allocate_extent), ..default_hooks }));
-        for name in names {
-            tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), (&raw mut hooks).cast(), size);
-        }
     }
 }
 

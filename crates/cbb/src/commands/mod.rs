@@ -106,10 +106,7 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             builder.worker_threads(2).enable_all().build()?
         }
-        command => {
-            if matches!(command, Command::Query(_) | Command::Verify(_)) {
-                crate::allocator::enable_huge_pages();
-            }
+        _ => {
             initialize_logging("warn", false);
             tokio::runtime::Runtime::new()?
         }

@@ -1,5 +1,6 @@
 //! Queries, exports, explanations, searches and stitching.
 
+mod allocator;
 mod coverage;
 mod diff;
 mod explain;
