@@ -46,7 +46,8 @@ struct Document<'a> {
 pub fn run(arguments: &Arguments) -> CommandResult {
     let first = open_bundle(&arguments.first, &arguments.trust_root, DecodeOptions::default())?;
     let second = open_bundle(&arguments.second, &arguments.trust_root, DecodeOptions::default())?;
-    let difference = Difference::new(&first.answer, &second.answer);
+    let export_times = [&first, &second].map(|bundle| bundle.manifest.export.exported_at);
+    let difference = Difference::new(&first.answer, &second.answer, export_times);
     let result = match arguments.format {
         ListFormat::Json => print_json(&Document { identical: difference.is_empty(), difference: &difference }),
         ListFormat::Table => print_difference(&difference, arguments.limit),

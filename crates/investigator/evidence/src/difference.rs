@@ -36,7 +36,7 @@ pub struct EventChange {
     #[serde(rename = "type")]
     pub event_type: String,
     /// Why the other answer does not list the event: `context`, `outside_selection`, `incomplete`,
-    /// `unsealed`, `fork` or `unexplained`. `None` for a changed event.
+    /// `out_of_service`, `after_export`, `unsealed`, `fork` or `unexplained`. `None` for a changed event.
     pub reason: Option<&'static str>,
     /// The fields that differ.
     pub fields: Vec<Change>,
@@ -63,8 +63,8 @@ pub struct Difference {
 }
 
 impl Difference {
-    /// Compares two answers.
-    pub fn new(first: &Answer, second: &Answer) -> Self {
+    /// Compares two answers, which were exported at `export_times`.
+    pub fn new(first: &Answer, second: &Answer, export_times: [i64; 2]) -> Self {
         let (mut events, mut unchanged_event_count) = (Vec::new(), 0);
         for event in first.loaded_events() {
             match find_counterpart(event, first, second) {
@@ -74,12 +74,13 @@ impl Difference {
                     unchanged_event_count += usize::from(change.is_none());
                     events.extend(change);
                 }
-                _ => events.extend(event.is_listed().then(|| describe_absence("removed", event, second))),
+                _ => events
+                    .extend(event.is_listed().then(|| describe_absence("removed", event, second, export_times[1]))),
             }
         }
         for event in second.events() {
             if find_counterpart(event, second, first).is_none_or(|it| it.hash() == event.hash() && !it.is_listed()) {
-                events.push(describe_absence("added", event, first));
+                events.push(describe_absence("added", event, first, export_times[0]));
             }
         }
         events.sort_by_key(|event| !event.is_contradiction);
@@ -164,7 +165,7 @@ fn compare_events(first: Event<'_>, second: Event<'_>) -> Option<EventChange> {
 }
 
 /// Describes `event`, which `other` does not list.
-fn describe_absence(change: &'static str, event: Event<'_>, other: &Answer) -> EventChange {
+fn describe_absence(change: &'static str, event: Event<'_>, other: &Answer, exported_at: i64) -> EventChange {
     let (selection, summary, interval) = (&other.get_header().selection, other.get_summary(), event.interval());
     let has_robot = |names: &[String]| names.binary_search_by(|name| name.as_str().cmp(event.robot())).is_ok();
     let is_missing = || {
@@ -175,11 +176,11 @@ fn describe_absence(change: &'static str, event: Event<'_>, other: &Answer) -> E
     let is_in_area = selection.near.is_none()
         && (selection.zones.is_empty() || selection.zones.iter().any(|zone| Some(zone.as_str()) == event.zone()));
     let was_in_service = |it: &Placement| it.from <= interval.earliest && it.to.is_none_or(|to| interval.latest < to);
+    let placements = &event.robot_record().placements;
     let must_be_selected = is_in_area
         && summary.is_registry_confirmed
         && selection.accepts_robot(event.robot())
-        && !has_robot(&summary.unlocated)
-        && event.robot_record().placements.iter().any(was_in_service);
+        && !has_robot(&summary.unlocated);
     // If `other` holds the entry, its own time bounds have put it outside the window.
     let is_selected = (has_robot(&summary.selected) || must_be_selected)
         && other.find_events(event.robot(), event.sequence()).iter().all(|it| it.hash() != event.hash())
@@ -194,6 +195,9 @@ fn describe_absence(change: &'static str, event: Event<'_>, other: &Answer) -> E
                 "outside_selection"
             }
         }
+        () if !placements.iter().any(was_in_service) => "out_of_service",
+        // The robot came to the site after `other` had read the registry.
+        () if placements.iter().any(|it| was_in_service(it) && it.from >= exported_at) => "after_export",
         () if !is_sealed(event) => "unsealed",
         () if event.is_forked() => "fork",
         () => "unexplained",

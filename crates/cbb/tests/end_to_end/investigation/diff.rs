@@ -96,3 +96,23 @@ async fn fails_if_the_history_was_rewritten_between_the_exports() {
     assert!(types.contains(&"accelerate") && !types.contains(&"shared"), "{events}");
     assert!(list_absences(&json!({"events": events})).contains(&"removed sighting unexplained".into()), "{events}");
 }
+
+#[tokio::test]
+async fn explains_events_of_a_later_enrolment_and_after_a_retirement() {
+    let cluster = start_with_robots("", &["retired"]).await;
+    let start = Timestamp::now();
+    let window = format!("--site plant --from {start} --to {}", start + jiff::SignedDuration::from_hours(1));
+    record_event(&cluster, "retired", json!({"type": "park"})).await;
+    cluster.run("robot retire retired").await.assert_success();
+    cluster.run(&format!("export {window} --output early.cbb")).await.assert_success();
+    enroll_robot(&cluster, "new").await;
+    // The events are certainly after the retirement and the enrolment.
+    close_window(&cluster, start, &["new"]).await;
+    record_event(&cluster, "retired", json!({"type": "tow"})).await;
+    record_event(&cluster, "new", json!({"type": "arrive"})).await;
+    cluster.run(&format!("export {window} --output late.cbb")).await.assert_success();
+    let difference = run_diff(&cluster, "early.cbb late.cbb --format json").await.parse_json();
+    let mut absences = list_absences(&difference);
+    absences.sort();
+    assert_eq!(absences, ["added arrive after_export", "added tow out_of_service"]);
+}
