@@ -257,6 +257,11 @@ impl Answer {
         &self.summary
     }
 
+    /// Returns whether a quorum of replicas holds every loaded entry.
+    pub fn is_saved(&self) -> bool {
+        self.robots.iter().flat_map(|robot| &robot.segments).all(|segment| segment.is_saved)
+    }
+
     /// Returns the selection and the registry state that the answer was evaluated with.
     pub fn get_header(&self) -> &EvidenceHeader {
         &self.header

@@ -203,7 +203,8 @@ fn classify_unresolved(robot: &DecodedRobot, token: &Token) -> CitationStatus {
             // A later boot reused the sequence number. That is legitimate only for entries that
             // the token's own robot had not declared durable.
             Some(entry) if (token.durable_count..=token.sequence).contains(&entry.sequence) => {
-                return CitationStatus::LostTail;
+                status = CitationStatus::LostTail;
+                break;
             }
             _ if branch.search(token.sequence).is_some() => status = CitationStatus::Mismatch,
             _ => {}

@@ -81,21 +81,24 @@ fn count_summary(summary: &AnswerSummary) -> ResultCounts {
 
 /// Returns the response headers that describe `result`.
 pub(crate) fn describe_result(result: &QueryResult) -> impl IntoResponseParts + use<> {
-    (describe_summary(result.get_answer().get_summary()), [("server-timing", result.get_server_timing().to_owned())])
+    (describe_answer(result.get_answer()), [("server-timing", result.get_server_timing().to_owned())])
 }
 
-fn describe_degradation(summary: &AnswerSummary) -> [(&'static str, String); 2] {
-    Degradation { has_quorum: summary.is_fork_absence_confirmed, registry_version: summary.registry_version }
-        .to_headers()
+/// A node that failed to save what it lists may lack a link or a disk that another node has.
+fn assess_degradation(answer: &Answer) -> Degradation {
+    let summary = answer.get_summary();
+    let has_quorum = summary.is_fork_absence_confirmed && answer.is_saved();
+    Degradation { has_quorum, registry_version: summary.registry_version }
 }
 
-fn describe_summary(summary: &AnswerSummary) -> impl IntoResponseParts + use<> {
-    let is_degraded = !summary.is_registry_confirmed || !summary.is_fork_absence_confirmed;
+fn describe_answer(answer: &Answer) -> impl IntoResponseParts + use<> {
+    let (summary, degradation) = (answer.get_summary(), assess_degradation(answer));
+    let is_degraded = !summary.is_registry_confirmed || !degradation.has_quorum;
     let unknown_type = summary
         .unknown_types
         .first()
         .map(|name| [(UNKNOWN_TYPE_HEADER, BASE64_STANDARD.encode(&name[..name.floor_char_boundary(MAX_NAME_BYTES)]))]);
-    (count_summary(summary).to_headers(), unknown_type, is_degraded.then(|| describe_degradation(summary)))
+    (count_summary(summary).to_headers(), unknown_type, is_degraded.then(|| degradation.to_headers()))
 }
 
 /// Requires `permission` at the site of `request`, and reads its times in that site's time zone.
@@ -206,7 +209,12 @@ pub(crate) fn describe_bundle(result: &QueryResult, log: &BundleSources) -> impl
         .as_ref()
         .map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
     let attested_count = [(ATTESTED_CAUSES_HEADER, summary.omitted_context_count.to_string())];
-    (describe_result(result), log.is_degraded.then(|| describe_degradation(summary)), warning, attested_count)
+    (
+        describe_result(result),
+        log.is_degraded.then(|| assess_degradation(result.get_answer()).to_headers()),
+        warning,
+        attested_count,
+    )
 }
 
 /// Streams the bundle of `result`.

@@ -158,6 +158,21 @@ fn list_entries(session: &Session, tokens: &[CitedEntry]) -> EntrySet {
 
 /// Loads the omitted targets some chains at a time, and keeps only the cited entries of their segments.
 async fn load_omitted_targets(loader: &mut Loader<'_>) -> Result<(), QueryError> {
+    // The segments of a target can add entries to the result, whose citations must be looked up too.
+    for _ in 0..MAX_CONTEXT_ROUNDS {
+        let (mut entries, entry_count) = (EntrySet::default(), loader.count_entries());
+        for (chain, sequences) in loader.header.omitted_targets.iter() {
+            let robot = loader.session.shards.find_cited_robot(chain).and_then(|robot| loader.robots.get(&robot.id));
+            if robot.is_some_and(|robot| robot.is_incomplete() && robot.get_entry_count() > 0) {
+                sequences.iter().for_each(|&it| entries.insert(*chain, SequenceRange::new(it, it), u32::MAX));
+            }
+        }
+        loader.load_entries(entries).await?;
+        if loader.count_entries() == entry_count {
+            break;
+        }
+        confirm_new_targets(loader).await?;
+    }
     let (session, omitted) = (loader.session, std::mem::take(&mut Arc::make_mut(&mut loader.header).omitted_targets));
     for chains in Vec::from_iter(omitted.iter()).chunks(CHAINS_PER_BATCH) {
         let (mut entries, mut new_robots) = (EntrySet::default(), Vec::new());
@@ -205,6 +220,9 @@ async fn omit_confirmed_targets(
     let known = std::mem::take(&mut loader.target_statuses);
     let (statuses, ()) =
         futures::try_join!(session.shards.check_targets(&tokens, &known), loader.load_records(chains))?;
+    if statuses.contains(&TargetStatus::Unknown) {
+        Arc::make_mut(&mut loader.header).is_fork_absence_confirmed = false;
+    }
 
     let list_tokens = |listed: &[TargetStatus]| {
         Vec::from_iter(tokens.iter().zip(&statuses).filter(|row| listed.contains(row.1)).map(|row| *row.0))

@@ -33,6 +33,8 @@ const MAX_CONCURRENT_REHASHES: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum TargetStatus {
     Absent,
+    /// No replica that answered has it, and those are no quorum.
+    Unknown,
     /// Only a tombstone has the sequence.
     Expired,
     /// The chain has another entry at the sequence, or restarted before it.
@@ -169,9 +171,13 @@ impl ShardClient {
         chains.retain(|(_, indexes)| !indexes.is_empty());
         if !chains.is_empty() {
             let request = CheckTargets(chains.iter().map(describe_chain).collect());
-            for (_, reply) in self.read_quorum(shard, request).await?.replies {
-                let indexes = chains.iter().flat_map(|(_, indexes)| indexes).copied();
-                statuses.extend(indexes.zip(reply.into_iter().flatten()));
+            let quorum = self.read_quorum(shard, request).await?;
+            let indexes = chains.iter().flat_map(|(_, indexes)| indexes).copied();
+            if !quorum.is_quorum {
+                statuses.extend(indexes.clone().map(|index| (index, TargetStatus::Unknown)));
+            }
+            for (_, reply) in quorum.replies {
+                statuses.extend(indexes.clone().zip(reply.into_iter().flatten()));
             }
         }
         Ok(statuses)

@@ -113,3 +113,29 @@ async fn lists_each_finding_once_and_says_that_their_limit_is_reached() {
     assert_eq!(ids.len(), std::collections::BTreeSet::from_iter(&ids).len());
     assert!(findings.iter().any(|finding| finding["detail"].as_str().unwrap().contains("limit of 1024")));
 }
+
+#[tokio::test]
+async fn looks_up_the_citations_of_undated_entries_that_all_context_adds() {
+    let cluster = start_with_robots("[query]\nmemory_mib = 16", &["cart", "dispatcher", "forklift"]).await;
+    cluster.run("site update plant --clock-error-bound-ms 1").await.assert_success();
+    let order = record_with(&cluster, "dispatcher", "", &vec![json!({"type": "order"}); 5000]).await.remove(0);
+    for _ in 0..3 {
+        close_window(&cluster, Timestamp::now(), &["dispatcher"]).await;
+    }
+    let scan = json!({"type": "scan", "citations": [order["token"]]});
+    let events = [vec![json!({"type": "idle", "payload": "x".repeat(200)}); 20_000], vec![scan; 20_000]].concat();
+    let messages = record_with(&cluster, "forklift", "--offline", &[&events, &events[..20_000]].concat()).await;
+    remove_clock_file(&cluster, "forklift");
+    close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    let start = Timestamp::now();
+    let tokens = Vec::from_iter(messages[20_000..40_000].iter().step_by(500).map(|receipt| &receipt["token"]));
+    record_event(&cluster, "cart", json!({"type": "plan", "citations": tokens})).await;
+    let window = close_window(&cluster, start, &["cart", "dispatcher"]).await;
+    wait_for_event_age(&cluster, "--type plan", 5).await;
+    record_with(&cluster, "forklift", "", &[]).await;
+
+    let answer = run_query(&cluster, &format!("{window} --robot cart --robot forklift --all-context")).await;
+    let citations = answer["events"].as_array().unwrap().iter().flat_map(|it| it["citations"].as_array().unwrap());
+    let statuses = std::collections::BTreeSet::from_iter(citations.map(|it| it["status"].as_str().unwrap()));
+    assert!(statuses.contains("resolved") && !statuses.contains("pending"), "{statuses:?}");
+}

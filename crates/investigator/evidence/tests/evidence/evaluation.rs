@@ -262,6 +262,27 @@ fn distinguishes_pending_lost_and_mismatched_citations() {
 }
 
 #[test]
+fn claims_no_lost_tail_if_the_target_can_have_been_on_an_expired_branch() {
+    let mut sender = Robot::start("sender");
+    sender.anchor(at(1000));
+    let cited = sender.clone().record(at(1100), Input::new("cited"));
+    sender.boot(at(2000));
+    sender.anchor(at(2010));
+    let Token { chain, sequence, .. } = cited;
+    sender.record.defects.extend([Reason::Fork, Reason::Expired].map(|reason| cbb_evidence::DefectRecord {
+        chain,
+        reason,
+        first_sequence: sequence,
+        last_sequence: sequence,
+    }));
+    let mut receiver = Robot::start("receiver");
+    receiver.record(at(3000), Input::citing("act", &[cited]));
+    receiver.anchor(at(5000));
+    let answer = query(&[sender, receiver], Selection { robots: to_strings(&["receiver"]), ..select(2500, 3500) });
+    assert_eq!(answer.events().next_back().unwrap().citations().next().unwrap().status, CitationStatus::Expired);
+}
+
+#[test]
 fn orders_events_through_an_omitted_branch_and_claims_no_mismatch() {
     let mut door = Robot::start("door");
     door.anchor(at(100));
