@@ -1,6 +1,6 @@
 //! The relation between two loaded entries, and the ancestors of one.
 
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,8 @@ pub struct PathStep {
 pub struct Relation {
     /// The relation of the first entry to the second.
     pub kind: RelationKind,
-    /// From the earlier entry to the later, with the fewest citations. Empty without a path.
+    /// From the earlier entry to the later, without omissions if possible, and with the fewest citations.
+    /// Empty without a path.
     pub path: Vec<PathStep>,
     /// For a relation by time, what the comparison depends on.
     pub time_basis: Option<TimeBasis>,
@@ -63,7 +64,9 @@ pub fn relate(tracks: &[Track<'_>], first: NodeId, second: NodeId) -> Relation {
         (second, first, RelationKind::HappenedAfter, RelationKind::LaterByTime),
     ];
     for (earlier, later, kind, _) in directions {
-        if let Some(path) = find_path(tracks, earlier, later) {
+        if let Some(path) =
+            [true, false].into_iter().find_map(|needs_links| find_path(tracks, earlier, later, needs_links))
+        {
             return Relation { kind, path, time_basis: None };
         }
     }
@@ -108,24 +111,32 @@ struct Visit {
 }
 
 /// Searches backwards from `later`, breadth first. Each dependency is followed at most once.
-fn find_path(tracks: &[Track<'_>], earlier: NodeId, later: NodeId) -> Option<Vec<PathStep>> {
+/// With `needs_links`, it crosses no entry that is not loaded.
+fn find_path(tracks: &[Track<'_>], earlier: NodeId, later: NodeId, needs_links: bool) -> Option<Vec<PathStep>> {
     if earlier == later {
         return None;
     }
-    let mut searched_counts = vec![0; tracks.len()];
+    // For each run of each visited track: its first index, and the first that is not searched yet.
+    let mut runs = BTreeMap::<u32, BTreeMap<u32, u32>>::new();
     let mut visits = vec![Visit { node: later, successor: None }];
     let mut queue = VecDeque::from([0]);
     while let Some(visit_index) = queue.pop_front() {
         let node = visits[visit_index].node;
-        if node.track == earlier.track && node.index >= earlier.index {
+        let track = &tracks[node.track as usize];
+        let is_break = |index: u32| needs_links && !track.entries[index as usize].is_linked;
+        let starts = (0..track.entries.len() as u32).filter(|&index| index == 0 || is_break(index));
+        let track_runs = runs.entry(node.track).or_insert_with(|| starts.map(|index| (index, index)).collect());
+        let (&start, searched_count) = track_runs.range_mut(..=node.index).next_back()?;
+        if node.track == earlier.track && (start..=node.index).contains(&earlier.index) {
             return Some(build_path(tracks, &visits, visit_index, earlier));
         }
-        let searched_count = &mut searched_counts[node.track as usize];
         if node.index < *searched_count {
             continue;
         }
-        for dependency in get_dependencies(&tracks[node.track as usize], *searched_count, node.index) {
-            if let Some((source, edge)) = get_edge(dependency) {
+        for dependency in get_dependencies(track, *searched_count, node.index) {
+            if let Some((source, edge)) = get_edge(dependency)
+                && (edge == EdgeKind::Citation || !is_break(dependency.index))
+            {
                 let dependent = NodeId { index: dependency.index, ..node };
                 queue.push_back(visits.len());
                 visits.push(Visit { node: source, successor: Some((edge, dependent, visit_index)) });

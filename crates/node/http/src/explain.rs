@@ -1,5 +1,7 @@
 //! Explanations.
 
+use std::collections::BTreeMap;
+
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -64,14 +66,30 @@ pub fn convert_question(request: &ExplainRequest, time_zone: &str) -> Result<Que
     Question::from_subject(subject, options)
 }
 
-/// Returns the time zone of the last site that the robot of `request` was in and that the caller may read.
-fn find_time_zone(state: &AppState, principal: &Principal, request: &ExplainRequest) -> String {
+/// Returns the time zone of the site in which the robot of `request` was at its local time, among those that the caller may read.
+fn find_time_zone(state: &AppState, principal: &Principal, request: &ExplainRequest) -> Result<String, HttpError> {
     let reference = request.event.rsplit_once(':').filter(|_| request.at.is_none());
     let control_state = state.node.control.get_state();
     let robot = control_state.robots.get_by_name(reference.map_or(&request.event, |(robot, _)| robot));
-    let history = robot.into_iter().flat_map(|robot| &robot.site_history);
-    let mut sites = history.filter_map(|placement| control_state.sites.get(placement.site));
-    sites.rfind(|site| principal.can_access_site(&site.name)).map_or("UTC".into(), |site| site.time_zone.clone())
+    let history = Vec::from_iter(robot.into_iter().flat_map(|robot| &robot.site_history));
+    let text = request.at.as_deref().or(request.since.as_deref()).unwrap_or_default();
+    let (mut last_time_zone, mut time_zones) = ("UTC", BTreeMap::new());
+    for (index, placement) in history.iter().enumerate() {
+        let site = control_state.sites.get(placement.site).filter(|site| principal.can_access_site(&site.name));
+        let Some(site) = site else { continue };
+        last_time_zone = &site.time_zone;
+        let start = if index == 0 { i64::MIN } else { placement.since };
+        let stay = start..history.get(index + 1).map_or(i64::MAX, |next| next.since);
+        let time = parse_instant("at", text, request.date.as_deref(), last_time_zone).ok();
+        time_zones.extend(time.filter(|time| stay.contains(time)).map(|time| (time, last_time_zone)));
+    }
+    match Vec::from_iter(time_zones.into_values())[..] {
+        [] => Ok(last_time_zone.into()),
+        [time_zone] => Ok(time_zone.into()),
+        [first, second, ..] => Err(HttpError::invalid_input(format!(
+            "time {text:?} is ambiguous, because the robot moved from time zone {first} to {second}; add its UTC offset"
+        ))),
+    }
 }
 
 /// For one event, lists what led to it. For two, says how they are ordered, with the hash path.
@@ -84,7 +102,7 @@ async fn explain_events(
     Json(request): Json<ExplainRequest>,
 ) -> Result<Response, HttpError> {
     principal.authorize_any_site(Permission::Investigate)?;
-    let question = convert_question(&request, &find_time_zone(&state, &principal, &request))?;
+    let question = convert_question(&request, &find_time_zone(&state, &principal, &request)?)?;
     let queries = principal.open_queries(&state);
     let outcome = queries.explain(question).await;
     // Only the answer tells at which sites its events were recorded.

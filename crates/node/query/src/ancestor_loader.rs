@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_evidence::{Answer, Event, EventId};
+use cbb_evidence::{Answer, Event, EventCitation, EventId};
 use cbb_format::{ChainId, SequenceRange, Token};
 
 use crate::QueryError;
@@ -20,8 +20,8 @@ const MEMORY_SHARE: u64 = 8;
 #[derive(Default)]
 struct Reads {
     tokens: BTreeSet<Token>,
-    /// For each chain: its highest sequence among `tokens`.
-    heads: BTreeMap<ChainId, u64>,
+    /// The chains of `tokens`.
+    chains: BTreeSet<ChainId>,
     /// The entries that were read before the open ends of each chain.
     extensions: BTreeMap<ChainId, u64>,
     /// The open ends that were continued. One that is still open follows a gap.
@@ -39,23 +39,37 @@ impl Reads {
 
     fn add_token(&mut self, token: Token, lookback: u64) {
         if self.tokens.insert(token) {
-            let head = self.heads.entry(token.chain).or_default();
-            *head = token.sequence.max(*head);
+            self.chains.insert(token.chain);
             self.add_entries(token, lookback);
         }
     }
 
     /// Plans the next round, in which open ends get about `spare_count` entries. Returns whether it omits nothing required.
     fn plan_round(&mut self, ancestry: &Ancestry<'_>, listed: &[Event<'_>], lookback: u64, spare_count: u64) -> bool {
-        listed.iter().flat_map(Event::citations).for_each(|citation| self.add_token(*citation.token, lookback));
-        let mut is_complete = true;
-        for token in ancestry.citing.iter().flat_map(Event::citations).map(|citation| *citation.token) {
-            match self.heads.get(&token.chain) {
-                Some(head) if *head >= token.sequence => {}
-                None if self.heads.len() >= MAX_EXTENDED_CHAINS => is_complete = false,
-                _ if spare_count == 0 => is_complete = false,
-                _ => self.add_token(token, lookback),
+        let citations = Vec::from_iter(ancestry.citing.iter().flat_map(Event::citations));
+        // Only an entry that was found stands for the earlier ones of its chain, and only before a fork.
+        let (mut heads, mut irregular_chains, mut is_complete) = (BTreeMap::new(), BTreeSet::new(), true);
+        for &EventCitation { token, target, .. } in citations.iter().filter(|it| self.tokens.contains(it.token)) {
+            is_complete &= target.is_some();
+            if target.is_some_and(|id| !ancestry.answer.get_event_by_id(id).is_forked()) {
+                let head = heads.entry(token.chain).or_default();
+                *head = token.sequence.max(*head);
+            } else {
+                irregular_chains.insert(token.chain);
             }
+        }
+        listed.iter().flat_map(Event::citations).for_each(|citation| self.add_token(*citation.token, lookback));
+        for token in citations.iter().map(|citation| *citation.token) {
+            if self.tokens.contains(&token) || heads.get(&token.chain).is_some_and(|head| *head >= token.sequence) {
+                continue;
+            }
+            if spare_count == 0 || (self.chains.len() >= MAX_EXTENDED_CHAINS && !self.chains.contains(&token.chain)) {
+                is_complete = false;
+                continue;
+            }
+            self.add_token(token, lookback);
+            // The next round shows whether this token resolves.
+            heads.extend((!irregular_chains.contains(&token.chain)).then_some((token.chain, token.sequence)));
         }
         let max_step = spare_count / ancestry.open_ends.len().clamp(1, MAX_EXTENDED_CHAINS) as u64;
         let mut extended_chains = BTreeSet::new();

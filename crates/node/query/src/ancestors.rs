@@ -72,7 +72,7 @@ pub(crate) struct OpenEnd<'a> {
 
 /// The loaded ancestors of one event.
 pub(crate) struct Ancestry<'a> {
-    answer: &'a Answer,
+    pub(crate) answer: &'a Answer,
     options: &'a AncestorOptions,
     event: Event<'a>,
     since: Option<i64>,

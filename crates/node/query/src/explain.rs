@@ -336,11 +336,15 @@ async fn load_path(
             loader.load_entries(entries).await?;
             let answer = loader.take_snapshot().await?;
             let [first, second] = references.map(|reference| reference.resolve(&answer).map(|event| event.id()));
-            if !answer.relate(first?, second?).path.is_empty() {
+            let path = answer.relate(first?, second?).path;
+            if !path.is_empty() && path.iter().all(|step| step.edge != EdgeKind::ChainWithOmissions) {
                 return Ok((answer, true));
             }
-            // The index holds claims. Some citation on this path is pending or does not match.
-            let is_excluded = search.exclude_unresolved(&answer, &spans);
+            // The index holds claims. A citation on this path can be pending or not match.
+            let is_excluded = search.exclude_unresolved(&loader.session.shards, &answer, &spans).await?;
+            if !is_excluded && !path.is_empty() {
+                return Ok((answer, true));
+            }
             is_exhaustive &= is_excluded && attempt < MAX_PATH_ATTEMPTS;
             if !is_excluded {
                 break;

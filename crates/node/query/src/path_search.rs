@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_evidence::{Answer, Event};
-use cbb_format::{ChainId, DecodedSegment, RobotId, Segment, SequenceRange, SequenceSet, StreamKey, Summary};
+use cbb_format::{
+    ChainId, DecodedSegment, RobotId, Segment, SequenceRange, SequenceSet, StreamKey, Summary, SummaryFlags,
+};
 use cbb_platform::WorkClass;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -35,12 +37,12 @@ struct Floor {
 
 impl Floor {
     fn admits(&self, summary: &Summary) -> bool {
-        summary.last.hlc >= self.hlc && summary.received_at >= self.received_at
+        summary.last.hlc.max(summary.max_unmerged_hlc) >= self.hlc && summary.received_at >= self.received_at
     }
 }
 
 /// A citation as the index has it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Edge {
     source_sequence: u64,
     chain_prefix: [u8; 8],
@@ -52,8 +54,23 @@ struct Edge {
 pub(crate) struct ReadEdges {
     floor: Floor,
     chains: Vec<(RobotId, ChainId, SequenceRange)>,
-    /// Citing entries to ignore.
-    excluded: BTreeSet<(ChainId, u64)>,
+    excluded: Exclusions,
+}
+
+/// The citations that are known not to resolve.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Exclusions {
+    /// Each with its citing chain.
+    edges: BTreeSet<(ChainId, Edge)>,
+    /// By chain prefix: the sequences that no replica holds.
+    targets: BTreeMap<[u8; 8], SequenceSet>,
+}
+
+impl Exclusions {
+    fn contains(&self, chain: ChainId, edge: Edge) -> bool {
+        self.edges.contains(&(chain, edge))
+            || self.targets.get(&edge.chain_prefix).is_some_and(|absent| absent.contains(edge.target_sequence))
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -61,6 +78,14 @@ pub(crate) struct ChainEdges {
     edges: Vec<Edge>,
     /// Whether entries before the requested ones are above the floor.
     has_earlier: bool,
+    /// The entries of the whole chain that the replica lacks and that can be above the floor, and the
+    /// requested ones that have expired.
+    missing: SequenceSet,
+}
+
+/// Returns the entries that all `replies` lack.
+fn intersect_missing<'a>(replies: impl Iterator<Item = &'a ChainEdges>) -> SequenceSet {
+    replies.fold([SequenceRange::ALL].into_iter().collect(), |missing, reply| reply.missing.intersect(&missing))
 }
 
 impl QuorumRead for ReadEdges {
@@ -81,7 +106,17 @@ impl Service {
     async fn read_chain_edges(&self, request: &ReadEdges, index: usize) -> Result<ChainEdges, ServiceError> {
         let ((robot, chain, sequences), floor) = (request.chains[index], request.floor);
         let (mut latest_edges, mut has_earlier) = (BTreeMap::<[u8; 8], Edge>::new(), false);
+        let (mut missing, mut expired) = (SequenceSet::from_iter([SequenceRange::ALL]), Vec::new());
         for status in self.store.list_streams(robot).into_iter().filter(|status| status.key.chain == chain) {
+            for held in status.ranges.iter().map(|range| range.sequences) {
+                missing.remove(held);
+                if (1..=sequences.last).contains(&held.first)
+                    && let Some(next) = self.store.find_first_block(&status.key, held, |_| true).await?
+                    && (next.first.hlc <= floor.hlc || next.received_at < floor.received_at)
+                {
+                    missing.remove(SequenceRange::new(0, held.first));
+                }
+            }
             let all_earlier = SequenceRange::new(0, sequences.last);
             let Some(block) =
                 self.store.find_first_block(&status.key, all_earlier, move |summary| floor.admits(summary)).await?
@@ -92,12 +127,11 @@ impl Service {
             let mut next_sequence = Some(sequences.first.max(block.range.sequences.first));
             while let Some(first) = next_sequence {
                 let edges;
-                (edges, next_sequence) =
-                    self.read_edge_page(&status.key, SequenceRange::new(first, sequences.last), floor).await?;
-                let is_included = |edge: &Edge| {
-                    sequences.contains(edge.source_sequence)
-                        && !request.excluded.contains(&(chain, edge.source_sequence))
-                };
+                (edges, next_sequence) = self
+                    .read_edge_page(&status.key, SequenceRange::new(first, sequences.last), floor, &mut expired)
+                    .await?;
+                let is_included =
+                    |edge: &Edge| sequences.contains(edge.source_sequence) && !request.excluded.contains(chain, *edge);
                 for edge in edges.into_iter().filter(is_included) {
                     let latest = latest_edges.entry(edge.chain_prefix).or_insert(edge);
                     if edge.target_sequence > latest.target_sequence {
@@ -106,16 +140,24 @@ impl Service {
                 }
             }
         }
-        Ok(ChainEdges { edges: latest_edges.into_values().collect(), has_earlier })
+        expired.into_iter().for_each(|range| missing.insert(range));
+        Ok(ChainEdges { edges: latest_edges.into_values().collect(), has_earlier, missing })
     }
 
+    /// Returns the citations of one page and where the next starts, and adds its tombstones to `expired`.
     async fn read_edge_page(
         &self,
         stream: &StreamKey,
         sequences: SequenceRange,
         floor: Floor,
+        expired: &mut Vec<SequenceRange>,
     ) -> Result<(Vec<Edge>, Option<u64>), ServiceError> {
         let page = self.store.read_metadata(stream, sequences, METADATA_PAGE_BYTES).await?;
+        let mut add_tombstone = |summary: &Summary| {
+            let is_expired = summary.flags.intersects(SummaryFlags::EXPIRED) && floor.admits(summary);
+            expired.extend(is_expired.then_some(summary.range.sequences));
+        };
+        page.records.iter().for_each(|record| add_tombstone(&record.summary));
         let is_indexed = page
             .records
             .iter()
@@ -132,9 +174,10 @@ impl Service {
         }
         // Compacted records have no citation index, so their headers are decoded.
         let page = self.store.read_records(stream, sequences, METADATA_PAGE_BYTES).await?;
+        page.records.iter().for_each(|record| add_tombstone(record.get_summary()));
         let decode = move || {
             let (mut edges, mut decoded) = (Vec::new(), DecodedSegment::default());
-            for record in page.records.into_iter().filter(|record| floor.admits(record.get_summary())) {
+            for record in page.records.into_iter().filter(|it| !it.is_tombstone() && floor.admits(it.get_summary())) {
                 decoded.decode_headers(&Segment::parse(record.segment)?)?;
                 for entry in decoded.iter_entries() {
                     edges.extend(entry.citations.iter().map(|citation| Edge {
@@ -185,7 +228,7 @@ pub(crate) struct PathSearch {
     goal: (ChainId, u64),
     start: (ChainId, u64),
     floor: Floor,
-    excluded: BTreeSet<(ChainId, u64)>,
+    excluded: Exclusions,
 }
 
 /// The state of one run.
@@ -230,14 +273,16 @@ impl PathSearch {
             goal: (earlier.chain(), earlier.sequence()),
             start: (later.chain(), later.sequence()),
             floor: Floor { hlc, received_at: earlier.proven_interval().earliest },
-            excluded: BTreeSet::new(),
+            excluded: Exclusions::default(),
         }
     }
 
     pub(crate) async fn run(&self, shards: &ShardClient) -> Result<SearchOutcome, QueryError> {
         let mut frontier = Frontier::default();
         frontier.add_visit(Visit { chain: self.start.0, sequence: self.start.1, successor: None });
-        let (mut round_entries, mut searched_count, mut is_exhaustive) = (FIRST_ROUND_ENTRIES, 0, true);
+        let (mut round_entries, mut searched_count) = (FIRST_ROUND_ENTRIES, 0);
+        // A path can lead through a cited entry that has not arrived.
+        let mut is_exhaustive = self.excluded.targets.is_empty();
         for _ in 0..MAX_ROUNDS {
             if let Some(spans) = frontier.find_path(self.goal) {
                 return Ok(SearchOutcome::Found(spans));
@@ -266,7 +311,7 @@ impl PathSearch {
         Ok(SearchOutcome::NotFound { is_exhaustive: false })
     }
 
-    /// Visits what `reads` cite, and returns whether a quorum answered for all of them.
+    /// Visits what `reads` cite, and returns whether a quorum answered and holds all of them.
     async fn expand(
         &self,
         shards: &ShardClient,
@@ -278,11 +323,12 @@ impl PathSearch {
             let request = ReadEdges { floor: self.floor, chains: chains.clone(), excluded: self.excluded.clone() };
             Ok::<_, QueryError>((chains, shards.read_quorum(shard, request).await?))
         });
-        let (mut visits, mut is_quorum) = (Vec::new(), true);
+        let (mut visits, mut is_complete) = (Vec::new(), true);
         for (chains, quorum) in try_join_all(calls).await? {
-            is_quorum &= quorum.is_quorum;
+            is_complete &= quorum.is_quorum;
             for (index, (_, chain, sequences)) in chains.iter().enumerate() {
                 let replies = || quorum.replies.iter().filter_map(|(_, reply)| reply.get(index));
+                is_complete &= !intersect_missing(replies()).overlaps(SequenceRange::new(0, sequences.last));
                 if !replies().any(|reply| reply.has_earlier) {
                     frontier.chains.entry(*chain).or_default().unsearched.remove(SequenceRange::new(0, sequences.last));
                 }
@@ -293,6 +339,7 @@ impl PathSearch {
                     let successor =
                         frontier.find_visit(chain, edge.source_sequence).map(|index| (index, edge.source_sequence));
                     let target = shards.state.robots.find_chain_by_prefix(edge.chain_prefix);
+                    is_complete &= target.is_some();
                     visits.extend(target.map(|(chain, _)| Visit { chain, sequence: edge.target_sequence, successor }));
                 }
             }
@@ -300,21 +347,38 @@ impl PathSearch {
         // In ascending order every visit is kept, so a path can take the nearest one.
         visits.sort_by_key(|visit| visit.sequence);
         visits.into_iter().for_each(|visit| frontier.add_visit(visit));
-        Ok(is_quorum)
+        Ok(is_complete)
     }
 
-    /// Excludes the citing entries on `spans` whose citation is not resolved in `answer`, and
-    /// returns whether there was a new one.
-    pub(crate) fn exclude_unresolved(&mut self, answer: &Answer, spans: &[Span]) -> bool {
-        let excluded_count = self.excluded.len();
+    /// Excludes the citations on `spans` that are not resolved in `answer`, and returns whether there was a new one.
+    pub(crate) async fn exclude_unresolved(
+        &mut self,
+        shards: &ShardClient,
+        answer: &Answer,
+        spans: &[Span],
+    ) -> Result<bool, QueryError> {
+        let mut has_new_exclusion = false;
         for pair in spans.windows(2) {
-            let (cited, citing) = ((pair[0].0, pair[0].1.last), (pair[1].0, pair[1].1.first));
-            let entries = answer.loaded_events().filter(|event| (event.chain(), event.sequence()) == citing);
-            let mut citations = entries.flat_map(|event| event.citations());
-            if !citations.any(|it| it.target.is_some() && (it.token.chain, it.token.sequence) == cited) {
-                self.excluded.insert(citing);
+            let (cited @ (chain, target_sequence), citing) =
+                ((pair[0].0, pair[0].1.last), (pair[1].0, pair[1].1.first));
+            let is_resolved = answer.loaded_events().any(|event| {
+                (event.chain(), event.sequence()) == citing
+                    && event.citations().any(|it| it.target.is_some() && (it.token.chain, it.token.sequence) == cited)
+            });
+            let Some(robot) = shards.state.robots.get_by_chain(&chain).filter(|_| !is_resolved) else { continue };
+            let edge = Edge { source_sequence: citing.1, chain_prefix: get_prefix(&chain), target_sequence };
+            has_new_exclusion |= self.excluded.edges.insert((citing.0, edge));
+            // All citations of a robot that is offline are pending, and would each take an attempt.
+            let chains = vec![(robot.id, chain, SequenceRange::new(target_sequence, target_sequence))];
+            let request = ReadEdges { floor: self.floor, chains, excluded: Exclusions::default() };
+            let (shard, _) = shards.group_by_shard([(robot.clone(), ())]).remove(0);
+            let quorum = shards.read_quorum(shard, request).await?;
+            let missing = intersect_missing(quorum.replies.iter().flat_map(|(_, reply)| reply));
+            if missing.contains(target_sequence) {
+                let absent = self.excluded.targets.entry(edge.chain_prefix).or_default();
+                missing.get_ranges().iter().for_each(|range| absent.insert(*range));
             }
         }
-        self.excluded.len() > excluded_count
+        Ok(has_new_exclusion)
     }
 }
