@@ -104,6 +104,18 @@ impl Region<'_> {
         EventRegion { zones, circle: self.circle, polygons: self.iter_polygons().cloned().collect() }
     }
 
+    /// Like [`Self::to_event_region`], with the zones that only several of the region's polygons cover together.
+    /// A verdict on a robot leaves those to its poses, but an event without a pose has only its zone.
+    pub fn to_search_region(&self) -> EventRegion {
+        let mut region = self.to_event_region();
+        for (map, selected) in self.maps.iter().filter(|(_, selected)| selected.len() > 1) {
+            let is_covered = |all: &[Polygon]| !all.is_empty() && all.iter().all(|it| it.is_covered_by(selected));
+            let zones = map.0.iter().filter(|(_, polygons)| is_covered(polygons));
+            region.zones.extend(zones.map(|(zone, _)| (zone.clone(), NameHash::new(zone))));
+        }
+        region
+    }
+
     /// Returns whether any point of `bounds` is in the region.
     pub fn meets_box(&self, bounds: BoundingBox) -> bool {
         can_box_meet(bounds, self.circle, self.iter_polygons())

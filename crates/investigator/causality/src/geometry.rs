@@ -140,28 +140,28 @@ impl Polygon {
             return Overlap::Partial;
         }
         // No edges cross, so one vertical line between each two vertices meets every face.
-        let mut columns = Vec::from_iter(edges.iter().flatten().map(|edge| edge[0][0]));
-        columns.sort_unstable();
-        columns.dedup();
-        let (mut has_inner_face, mut has_outer_face) = (false, false);
-        for pair in columns.windows(2) {
-            let doubled_x = i128::from(pair[0]) + i128::from(pair[1]);
-            let list_heights =
-                |owner: usize| edges[owner].iter().filter_map(move |&edge| Some((get_height(edge, doubled_x)?, owner)));
-            let mut heights = Vec::from_iter(list_heights(0).chain(list_heights(1)));
-            heights.sort_by(|left, right| compare_fractions(left.0, right.0));
-            let mut is_inside = [false; 2];
-            for level in heights.chunk_by(|left, right| compare_fractions(left.0, right.0).is_eq()) {
-                level.iter().for_each(|&(_, owner)| is_inside[owner] ^= true);
-                has_inner_face |= is_inside == [true, true];
-                has_outer_face |= is_inside == [false, true];
-            }
+        sweep_faces(&edges, Vec::new())
+    }
+
+    /// Returns whether the union of `parts` has all of this polygon, apart from slivers narrower than a millimetre.
+    pub(crate) fn is_covered_by(&self, parts: &[&Self]) -> bool {
+        let parts = parts.iter().copied().filter(|part| do_boxes_meet(part.diagonal, self.diagonal));
+        let edges = Vec::from_iter(parts.chain([self]).map(|polygon| Vec::from_iter(polygon.iter_edges())));
+        let all_edges = edges.concat();
+        if edges.len() == 1 || all_edges.len() > MAX_COMPARED_VERTICES {
+            return false;
         }
-        match (has_inner_face, has_outer_face) {
-            (false, true) => Overlap::Disjoint,
-            (true, false) => Overlap::Whole,
-            _ => Overlap::Partial,
-        }
+        let pairs = all_edges
+            .iter()
+            .enumerate()
+            .flat_map(|(index, &edge)| all_edges[..index].iter().map(move |&it| (edge, it)));
+        let crossings = pairs.filter(|&(first, second)| compare_sides(first, second) == [-1, -1]);
+        let columns = crossings.flat_map(|(line, [start, end])| {
+            let [start_area, end_area] = [start, end].map(|point| get_signed_area(line, point));
+            let x = start[0] + (i128::from(end[0] - start[0]) * start_area / (start_area - end_area)) as i64;
+            [x - 1, x, x + 1]
+        });
+        sweep_faces(&edges, columns.collect()) == Overlap::Whole
     }
 
     fn iter_edges(&self) -> impl Iterator<Item = Line> {
@@ -174,6 +174,35 @@ impl Polygon {
             (start[1] > point[1]) != (end[1] > point[1]) && (get_side(edge, point) > 0) == (end[1] > start[1])
         };
         self.iter_edges().filter(is_crossed).count() % 2 == 1
+    }
+}
+
+/// Returns how much of the last polygon of `edges` is in the others, on a vertical line between each two
+/// of their vertices and `columns`.
+fn sweep_faces(edges: &[Vec<Line>], mut columns: Vec<i64>) -> Overlap {
+    columns.extend(edges.iter().flatten().map(|edge| edge[0][0]));
+    columns.sort_unstable();
+    columns.dedup();
+    let (mut has_inner_face, mut has_outer_face) = (false, false);
+    for pair in columns.windows(2) {
+        let doubled_x = i128::from(pair[0]) + i128::from(pair[1]);
+        let list_heights =
+            |owner: usize| edges[owner].iter().filter_map(move |&edge| Some((get_height(edge, doubled_x)?, owner)));
+        let mut heights = Vec::from_iter((0..edges.len()).flat_map(list_heights));
+        heights.sort_by(|left, right| compare_fractions(left.0, right.0));
+        let mut is_inside = vec![false; edges.len()];
+        for level in heights.chunk_by(|left, right| compare_fractions(left.0, right.0).is_eq()) {
+            level.iter().for_each(|&(_, owner)| is_inside[owner] ^= true);
+            if let [others @ .., true] = &is_inside[..] {
+                has_inner_face |= others.contains(&true);
+                has_outer_face |= !others.contains(&true);
+            }
+        }
+    }
+    match (has_inner_face, has_outer_face) {
+        (false, true) => Overlap::Disjoint,
+        (true, false) => Overlap::Whole,
+        _ => Overlap::Partial,
     }
 }
 
@@ -202,9 +231,14 @@ fn do_boxes_meet([a, b]: Line, [c, d]: Line) -> bool {
 }
 
 /// Returns 1 if `point` is to the left of the line, -1 if it is to the right, and 0 if it is collinear.
-fn get_side([start, end]: Line, point: Point) -> i128 {
+fn get_side(line: Line, point: Point) -> i128 {
+    get_signed_area(line, point).signum()
+}
+
+/// Returns twice the area of the triangle of the line and `point`, with the sign of [`get_side`].
+fn get_signed_area([start, end]: Line, point: Point) -> i128 {
     let subtract = |to: Point, axis: usize| i128::from(to[axis]) - i128::from(start[axis]);
-    (subtract(end, 0) * subtract(point, 1) - subtract(end, 1) * subtract(point, 0)).signum()
+    subtract(end, 0) * subtract(point, 1) - subtract(end, 1) * subtract(point, 0)
 }
 
 /// Returns, for each line, the product of the sides of the other line's ends.

@@ -204,7 +204,8 @@ impl<'a> Event<'a> {
         self.is_withheld() || self.get_entry().get_payload_range().is_none()
     }
 
-    pub(crate) fn get_class(&self) -> StreamClass {
+    /// How the entry was saved.
+    pub fn get_class(&self) -> StreamClass {
         self.branch.class
     }
 

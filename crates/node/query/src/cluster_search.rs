@@ -1,19 +1,48 @@
 //! Runs a search on the replicas, and loads its matches.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cbb_control_state::Site;
-use cbb_evidence::{Answer, Selection};
+use cbb_evidence::{Answer, Event, Reason, Selection};
 use cbb_format::SequenceRange;
+use cbb_platform::WorkClass;
 use tokio::time::Instant;
 
+use crate::context_budget::BLOCK_ENTRIES;
 use crate::loader::{EntrySet, Loader};
 use crate::messages::NameField;
 use crate::search::SearchFields;
 use crate::session::Session;
-use crate::site_scan::ScanOutcome;
+use crate::site_scan::{ScanOutcome, StreamSequences};
 use crate::{EventList, QueryError, Search, SearchOutput};
+
+/// A count evaluates its deferred matches in batches of one part in this many of the query memory.
+const MEMORY_SHARE: u64 = 8;
+
+/// Returns the events of `answer` at `positions`. An entry that is saved in several classes has only the strongest.
+fn iter_events<'a>(answer: &'a Answer, positions: &StreamSequences) -> impl Iterator<Item = Event<'a>> {
+    let positions = BTreeMap::from_iter(positions.iter().map(|(stream, set)| ((stream.chain, stream.class), set)));
+    answer.loaded_events().filter(move |event| {
+        positions.get(&(event.chain(), event.get_class())).is_some_and(|set| set.contains(event.sequence()))
+    })
+}
+
+/// Removes and returns those of `positions` that can be read within about `budget` entries, and at least one.
+fn take_batch(positions: &mut StreamSequences, budget: u64) -> StreamSequences {
+    let (mut batch, mut budget) = (StreamSequences::new(), budget.max(1));
+    while let Some(mut stream) = positions.first_entry().filter(|_| budget > 0) {
+        let Some(&SequenceRange { first, last }) = stream.get().get_ranges().first() else {
+            stream.remove();
+            continue;
+        };
+        let range = SequenceRange::new(first, last.min(first.saturating_add(budget - 1)));
+        stream.get_mut().remove(range);
+        batch.entry(*stream.key()).or_default().insert(range);
+        budget = budget.saturating_sub(range.get_count() + BLOCK_ENTRIES);
+    }
+    batch
+}
 
 impl Session {
     pub(crate) async fn search(&self, search: &Search) -> Result<(Answer, EventList), QueryError> {
@@ -26,7 +55,7 @@ impl Session {
         };
         loop {
             let outcome = self.scan_sites(search, candidate_count, deadline).await?;
-            if let Some(result) = self.load_matches(search, &sites, outcome).await? {
+            if let Some(result) = self.load_matches(search, &sites, outcome, deadline).await? {
                 return Ok(result);
             }
             candidate_count *= 4;
@@ -39,18 +68,15 @@ impl Session {
         &self,
         search: &Search,
         sites: &[&Site],
-        outcome: ScanOutcome,
+        mut outcome: ScanOutcome,
+        deadline: Instant,
     ) -> Result<Option<(Answer, EventList)>, QueryError> {
         let has_more_candidates = outcome.best.matches.len() == outcome.best.limit && !outcome.is_timed_out;
-        // No robot is in the site at this time, so the matches are loaded without any coverage.
-        let mut loader = Loader::new(self, sites[0], Selection::new(&sites[0].name, i64::MIN, i64::MIN));
-        let (mut entries, mut positions) = (EntrySet::default(), BTreeSet::new());
+        let mut positions = StreamSequences::new();
         for found in &outcome.best.matches {
-            entries.insert(found.stream.chain, SequenceRange::new(found.sequence, found.sequence), u32::MAX);
-            positions.insert((found.stream.chain, found.sequence));
+            positions.entry(found.stream).or_default().insert(SequenceRange::new(found.sequence, found.sequence));
         }
-        loader.load_entries(entries).await?;
-        loader.load_cited_records().await?;
+        let mut loader = self.load_positions(sites[0], &positions).await?;
         let selection = search.selections[0].clone();
         let absent_types = loader.inspect_robots(move |_, robots| selection.list_absent_types(robots)).await;
         let unknown_types = self.list_names_unknown_everywhere(sites, NameField::Type, absent_types).await?;
@@ -59,14 +85,29 @@ impl Session {
 
         let is_shared = sites.iter().all(|site| site.time_zone == sites[0].time_zone);
         let time_zone = if is_shared { &sites[0].time_zone } else { "UTC" };
-        let fields = SearchFields::new(time_zone, outcome.reasons, outcome.is_timed_out, &answer);
+        let mut fields = SearchFields::new(time_zone, outcome.reasons, outcome.is_timed_out, &answer);
         let filters = Vec::from_iter(search.selections.iter().zip(sites).map(|(selection, site)| {
             search.create_filter(selection, &site.list_zone_maps(selection.from, selection.to))
         }));
-        let (search, counts) = (search.clone(), outcome.counts);
+        self.name_unloaded_robots(&answer, &positions, &mut fields);
+        let mut counts = outcome.counts;
+        while !outcome.deferred.is_empty() && !fields.timed_out {
+            let batch = take_batch(&mut outcome.deferred, self.options.count_memory_entries() / MEMORY_SHARE);
+            let answer = self.load_positions(sites[0], &batch).await?.finish(cbb_evidence::assemble_unordered).await?;
+            self.name_unloaded_robots(&answer, &batch, &mut fields);
+            let time_zones = Vec::from_iter(sites.iter().map(|site| site.time_zone.clone()));
+            let (search, filters) = (search.clone(), filters.clone());
+            let count_batch = move || {
+                let matches = search.filter_events(&answer, &filters, iter_events(&answer, &batch), &mut fields)?;
+                search.count_events(&matches, &time_zones, &mut counts).map(|()| (fields, counts))
+            };
+            (fields, counts) = self.platform.run_blocking(WorkClass::Query, count_batch).await?;
+            fields.timed_out = !outcome.deferred.is_empty() && Instant::now() >= deadline;
+            fields.incomplete |= fields.timed_out;
+        }
+        let search = search.clone();
         let list_matches = move || {
-            let events = answer.loaded_events().filter(|event| positions.contains(&(event.chain(), event.sequence())));
-            let matches = search.filter_events(&answer, &filters, events)?;
+            let matches = search.filter_events(&answer, &filters, iter_events(&answer, &positions), &mut fields)?;
             if has_more_candidates
                 && matches!(search.output, SearchOutput::Events { limit, .. } if matches.len() <= limit)
             {
@@ -75,7 +116,33 @@ impl Session {
             let list = search.create_list(SearchFields { unknown_types, ..fields }, matches, counts);
             Ok(Some((answer, list)))
         };
-        self.platform.run_blocking(cbb_platform::WorkClass::Query, list_matches).await
+        self.platform.run_blocking(WorkClass::Query, list_matches).await
+    }
+
+    async fn load_positions(&self, site: &Site, positions: &StreamSequences) -> Result<Loader<'_>, QueryError> {
+        // No robot is in the site at this time, so the entries are loaded without any coverage.
+        let mut loader = Loader::new(self, site, Selection::new(&site.name, i64::MIN, i64::MIN));
+        let mut entries = EntrySet::default();
+        for (stream, sequences) in positions {
+            sequences.get_ranges().iter().for_each(|range| entries.insert(stream.chain, *range, u32::MAX));
+        }
+        loader.load_entries(entries).await?;
+        loader.load_cited_records().await?;
+        Ok(loader)
+    }
+
+    /// Names in `fields` each robot of which `answer` lacks one of `positions`, although a replica found it.
+    fn name_unloaded_robots(&self, answer: &Answer, positions: &StreamSequences, fields: &mut SearchFields) {
+        for (stream, sequences) in positions {
+            let Some(robot) = self.state.robots.get(stream.robot) else { continue };
+            let is_loaded =
+                |sequence| answer.find_events(&robot.name, sequence).iter().any(|it| it.chain() == stream.chain);
+            if !answer.get_header().is_fork_absence_confirmed
+                || !sequences.get_ranges().iter().all(|range| is_loaded(range.first) && is_loaded(range.last))
+            {
+                fields.add_robot(&robot.name, Reason::ReplicasUnavailable.as_str());
+            }
+        }
     }
 
     /// Returns the site of each selection. Each named robot and zone must be known in one of them.

@@ -85,6 +85,11 @@ impl Counter {
         }
     }
 
+    /// Returns whether all of `interval` is in the window.
+    pub(crate) fn is_inside(&self, interval: Interval) -> bool {
+        self.window.from <= interval.earliest && interval.latest <= self.window.to
+    }
+
     /// Counts an event whose `interval` overlaps the window.
     pub(crate) fn add_event(&self, tally: &mut Tally, event_type: &str, zone: &str, interval: Interval) {
         let find_day = |time: i64| {
@@ -93,8 +98,7 @@ impl Counter {
         };
         let (first_day, last_day) = (find_day(interval.earliest), find_day(interval.latest));
         let day = if first_day == last_day { first_day } else { find_day(find_midpoint(interval, self.window)) };
-        let is_inside = self.window.from <= interval.earliest && interval.latest <= self.window.to;
-        tally.uncertain_count += u64::from(!is_inside || first_day != last_day);
+        tally.uncertain_count += u64::from(!self.is_inside(interval) || first_day != last_day);
         let [event_type, zone] = [(self.has_type, event_type), (self.has_zone, zone)]
             .map(|(is_asked, name)| Name::from(if is_asked { name } else { "" }));
         *tally.counts.entry((event_type, zone, day)).or_default() += 1;

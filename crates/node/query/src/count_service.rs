@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use cbb_causality::{ClockPolicy, Window};
-use cbb_format::{SequenceRange, SequenceSet, StreamKey};
+use cbb_causality::{ClockPolicy, Interval, Window};
+use cbb_format::{Name, SequenceRange, SequenceSet, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, TrafficClass};
 use futures::{StreamExt, TryStreamExt};
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::count::{CountField, Counter, MAX_ROW_COUNT, Tally};
 use crate::filter::EventFilter;
-use crate::scan::{MAX_CONCURRENT_STREAMS, SCAN_DURATION, StreamFilter};
+use crate::scan::{Candidates, MAX_CONCURRENT_STREAMS, Progress, SCAN_DURATION, StreamFilter};
 use crate::service::{Service, ServiceError};
 
 /// A replica replies once its tallies have this many rows.
@@ -25,9 +25,47 @@ pub(crate) struct CountedStream {
     pub(crate) stream: StreamKey,
     pub(crate) enrolled_at: i64,
     pub(crate) sequences: SequenceSet,
+    /// Whether any replica holds several branches of it.
+    pub(crate) is_forked: bool,
 }
 
-/// Asks for the tally of each stream, and for the sequences that it does not include yet.
+/// A replica's result for a [`CountedStream`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StreamCount {
+    pub(crate) tally: Tally,
+    /// From the first to the last entry of the tally.
+    pub(crate) tallied: Option<SequenceRange>,
+    /// The matches that only the coordinator's evaluation can count: their time may be outside the window,
+    /// or their sequence number does not identify them.
+    pub(crate) deferred: SequenceSet,
+    pub(crate) unreadable: SequenceSet,
+    /// The sequences that a further request must count.
+    pub(crate) remainder: SequenceSet,
+}
+
+impl StreamCount {
+    fn add_block(&mut self, candidates: Candidates, counter: &Counter, is_unique: bool) -> Result<(), ServiceError> {
+        let mut matches = Vec::new();
+        candidates.visit_matches(|entry, interval| {
+            matches.push((entry.header.sequence, Name::from(entry.event_type), Name::from(entry.zone), interval));
+        })?;
+        // Records can overlap each other.
+        matches.sort_by_key(|(sequence, ..)| *sequence);
+        matches.dedup_by_key(|(sequence, ..)| *sequence);
+        let is_deferred = |&(.., interval): &(u64, Name, Name, Interval)| !(is_unique && counter.is_inside(interval));
+        if let Some((first, last)) = matches.iter().position(is_deferred).zip(matches.iter().rposition(is_deferred)) {
+            self.deferred.insert(SequenceRange::new(matches[first].0, matches[last].0));
+            matches.drain(first..=last);
+        }
+        for (sequence, event_type, zone, interval) in matches {
+            self.tallied = Some(SequenceRange::new(self.tallied.map_or(sequence, |range| range.first), sequence));
+            counter.add_event(&mut self.tally, &event_type, &zone, interval);
+        }
+        Ok(())
+    }
+}
+
+/// Asks for the [`StreamCount`] of each stream.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CountMatches {
     pub(crate) window: Window,
@@ -41,7 +79,7 @@ pub(crate) struct CountMatches {
 impl Rpc for CountMatches {
     const METHOD: &'static str = "query.count_matches";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
-    type Response = Result<Vec<(Tally, SequenceSet)>, String>;
+    type Response = Result<Vec<StreamCount>, String>;
 }
 
 /// What the counts of all streams of one request share.
@@ -54,7 +92,7 @@ struct CountContext<'a> {
 }
 
 impl Service {
-    pub(crate) async fn count_matches(&self, request: CountMatches) -> Result<Vec<(Tally, SequenceSet)>, ServiceError> {
+    pub(crate) async fn count_matches(&self, request: CountMatches) -> Result<Vec<StreamCount>, ServiceError> {
         let context = CountContext {
             request: &request,
             filter: Arc::new(request.filter.clone()),
@@ -69,8 +107,8 @@ impl Service {
     async fn count_stream(
         &self,
         context: &CountContext<'_>,
-        &CountedStream { stream, enrolled_at, ref sequences }: &CountedStream,
-    ) -> Result<(Tally, SequenceSet), ServiceError> {
+        &CountedStream { stream, enrolled_at, ref sequences, is_forked }: &CountedStream,
+    ) -> Result<StreamCount, ServiceError> {
         // Entries that the replica has lost since it reported them must not count as having no match.
         let get_status = || {
             let status = self.store.list_streams(stream.robot).into_iter().find(|status| status.key == stream);
@@ -80,34 +118,26 @@ impl Service {
         };
         let (window, policy) =
             (context.request.window, ClockPolicy::new(context.request.clock_error_bound_ns, enrolled_at));
-        let filter =
-            StreamFilter { stream, is_forked: get_status()?.is_forked, filter: context.filter.clone(), window, policy };
-        let (mut tally, mut remainder) = (Tally::default(), sequences.clone());
-        while let Some(&range) = remainder.get_ranges().first()
+        let is_forked = get_status()?.is_forked || is_forked;
+        let filter = StreamFilter { stream, is_forked, filter: context.filter.clone(), window, policy };
+        let is_unique = !is_forked && stream.class == StreamClass::Sealed;
+        let mut count = StreamCount { remainder: sequences.clone(), ..StreamCount::default() };
+        while let Some(&range) = count.remainder.get_ranges().first()
             && Instant::now() < context.deadline
             && context.row_count.load(Ordering::Relaxed) < MAX_REPLY_ROW_COUNT
         {
-            let (blocks, rest) = self.read_next_blocks(vec![(filter.clone(), range)], window, false).await?.remove(0);
-            let scanned = SequenceRange::new(range.first, rest.map_or(range.last, |rest| rest.first - 1));
-            remainder.remove(scanned);
-            let (counter, row_count) = (context.counter.clone(), tally.get_row_count());
-            let count = move || {
-                // Records can overlap each other, and extend past the block.
-                let mut next_sequence = scanned.first;
-                for candidates in blocks {
-                    candidates.visit_matches(|entry, interval| {
-                        if (next_sequence..=scanned.last).contains(&entry.header.sequence) {
-                            next_sequence = entry.header.sequence + 1;
-                            counter.add_event(&mut tally, entry.event_type, entry.zone, interval);
-                        }
-                    })?;
-                }
-                Ok::<_, ServiceError>(tally)
+            let Progress { blocks, rest, unreadable } =
+                self.read_next_blocks(vec![(filter.clone(), range)], window, false).await.remove(0);
+            count.remainder.remove(SequenceRange::new(range.first, rest.map_or(range.last, |rest| rest.first - 1)));
+            unreadable.into_iter().for_each(|range| count.unreadable.insert(range));
+            let (counter, row_count) = (context.counter.clone(), count.tally.get_row_count());
+            let add_blocks = move || {
+                blocks.into_iter().try_for_each(|block| count.add_block(block, &counter, is_unique)).map(|()| count)
             };
-            tally = self.platform.run_blocking(WorkClass::Query, count).await?;
-            context.row_count.fetch_add(tally.get_row_count() - row_count, Ordering::Relaxed);
+            count = self.platform.run_blocking(WorkClass::Query, add_blocks).await?;
+            context.row_count.fetch_add(count.tally.get_row_count() - row_count, Ordering::Relaxed);
         }
         get_status()?;
-        Ok((tally, remainder))
+        Ok(count)
     }
 }

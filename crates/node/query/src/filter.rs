@@ -1,13 +1,16 @@
 //! Conditions on single events, for searches.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use cbb_causality::EventRegion;
 use cbb_format::system::is_system_type;
 use cbb_format::{NameHash, Pose, Summary, SummaryFlags};
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
-use serde_json::{Number, Value};
+use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::QueryError;
 
@@ -73,8 +76,9 @@ impl EventFilter {
         if !self.fields.iter().flat_map(|field| &field.path).all(is_present) && !payload.contains(&b'\\') {
             return false;
         }
-        serde_json::from_slice::<Value>(payload.strip_prefix(BYTE_ORDER_MARK).unwrap_or(payload))
-            .is_ok_and(|document| self.fields.iter().all(|field| field.is_met_by(&document)))
+        // A `Value` cannot hold all valid JSON: any number, unpaired surrogates and any depth.
+        serde_json::from_slice::<&RawValue>(payload.strip_prefix(BYTE_ORDER_MARK).unwrap_or(payload))
+            .is_ok_and(|document| self.fields.iter().all(|field| field.is_met_by(document)))
     }
 }
 
@@ -135,10 +139,13 @@ impl std::str::FromStr for FieldCondition {
 }
 
 impl FieldCondition {
-    fn is_met_by(&self, document: &Value) -> bool {
-        let field = self.path.iter().try_fold(document, |value, key| match value {
-            Value::Array(elements) => elements.get(key.parse::<usize>().ok()?),
-            _ => value.get(key),
+    fn is_met_by(&self, document: &RawValue) -> bool {
+        let field = self.path.iter().try_fold(document.get(), |text, key| {
+            let child = match text.starts_with('[') {
+                true => *serde_json::from_str::<Vec<&RawValue>>(text).ok()?.get(key.parse::<usize>().ok()?)?,
+                false => *serde_json::from_str::<BTreeMap<Bytes, &RawValue>>(text).ok()?.get(key.as_bytes())?,
+            };
+            Some(child.get())
         });
         let Some(field) = field else {
             return false;
@@ -152,25 +159,35 @@ impl FieldCondition {
             Operator::LessOrEqual => ordering.is_some_and(Ordering::is_le),
             Operator::Greater => ordering.is_some_and(Ordering::is_gt),
             Operator::GreaterOrEqual => ordering.is_some_and(Ordering::is_ge),
-            Operator::Contains => field.as_str().is_some_and(|text| text.contains(&self.operand)),
+            Operator::Contains => {
+                decode_string(field).is_some_and(|text| memmem::find(&text, self.operand.as_bytes()).is_some())
+            }
         }
     }
 
     /// Reads the operand as a value of the field's type, and compares the two.
-    fn compare_to_operand(&self, field: &Value) -> Option<Ordering> {
-        match field {
-            Value::String(text) => Some(text.cmp(&self.operand)),
-            Value::Number(number) => compare_numbers(number, &self.operand),
-            _ => (serde_json::from_str::<Value>(&self.operand).ok()? == *field).then_some(Ordering::Equal),
+    fn compare_to_operand(&self, field: &str) -> Option<Ordering> {
+        if let Some(text) = decode_string(field) {
+            return Some(text[..].cmp(self.operand.as_bytes()));
         }
+        if field.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
+            return compare_numbers(field, &self.operand);
+        }
+        let [field, operand] = [field, &self.operand].map(|text| serde_json::from_str::<Value>(text).ok());
+        (field? == operand?).then_some(Ordering::Equal)
     }
 }
 
+/// Returns the contents of the JSON value `text`, if it is a string.
+fn decode_string(text: &str) -> Option<Bytes> {
+    text.starts_with('"').then(|| serde_json::from_str(text).ok())?
+}
+
 /// Compares integers exactly, since nanosecond times exceed the precision of `f64`.
-fn compare_numbers(number: &Number, operand: &str) -> Option<Ordering> {
-    match (number.as_i128(), operand.parse::<i128>()) {
-        (Some(left), Ok(right)) => Some(left.cmp(&right)),
-        _ => number.as_f64()?.partial_cmp(&operand.parse().ok()?),
+fn compare_numbers(number: &str, operand: &str) -> Option<Ordering> {
+    match (number.parse::<i128>(), operand.parse::<i128>()) {
+        (Ok(left), Ok(right)) => Some(left.cmp(&right)),
+        _ => number.parse::<f64>().ok()?.partial_cmp(&operand.parse().ok()?),
     }
 }
 
@@ -213,6 +230,18 @@ mod tests {
         assert!(matches_field("état=1", r#"{"\u00e9tat": 1}"#));
         assert!(matches_field("state=1", "\u{feff}{\"state\": 1}\r\n"));
         assert!(!matches_field("state=1", "state=1"));
+    }
+
+    #[test]
+    fn reads_valid_json_that_exceeds_the_limits_of_a_parsed_value() {
+        for other in ["1e999", r#""\ud83d""#, r#"{"\ud83d": 1}"#, &("[".repeat(130) + &"]".repeat(130))] {
+            let payload = format!(r#" {{"\udc00": 0, "state": "blocked", "other": {other}}} "#);
+            assert!(matches_field("state=blocked", &payload) && matches_field("other", &payload), "{payload}");
+            assert!(!matches_field("state=free", &payload), "{payload}");
+        }
+        assert!(matches_field("range>1e300", r#"{"range": 1e999}"#));
+        assert!(matches_field("label~cut", r#"{"label": "cut \ud83d"}"#));
+        assert!(!matches_field("state=blocked", r#"{"state": "blocked", "other": }"#));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_control_state::{Robot, Site};
-use cbb_evidence::{Answer, Selection};
+use cbb_evidence::{Answer, Incomplete, Selection};
 use cbb_format::{FindingKind, NameHash};
 use futures::future::try_join_all;
 
@@ -101,9 +101,32 @@ impl Session {
         needs_proofs: bool,
     ) -> Result<(Loader<'_>, Vec<RobotPlan>), QueryError> {
         let site = self.resolve_selection(selection).await?;
+        let needs = self.list_window_needs(site, selection, self.state.robots.iter_site(site.id));
+        self.look_up_needs(site, selection, needs, needs_proofs).await
+    }
+
+    /// Returns the missing spans that a query of `selection` has for `robots`.
+    pub(crate) async fn list_missing_spans(
+        &self,
+        site: &Site,
+        selection: Selection,
+        robots: &[Arc<Robot>],
+    ) -> Result<Vec<Incomplete>, QueryError> {
+        let needs = self.list_window_needs(site, &selection, robots.iter());
+        let (mut loader, plans) = self.look_up_needs(site, &selection, needs, false).await?;
+        self.load_coverage(&mut loader, plans).await?;
+        Ok(loader.finish(cbb_evidence::assemble_unordered).await?.get_summary().incomplete.clone())
+    }
+
+    async fn look_up_needs(
+        &self,
+        site: &Site,
+        selection: &Selection,
+        needs: Vec<(Arc<Robot>, Need)>,
+        needs_proofs: bool,
+    ) -> Result<(Loader<'_>, Vec<RobotPlan>), QueryError> {
         let mut loader = Loader::new(self, site, selection.clone());
         loader.scope.needs_proofs = needs_proofs;
-        let needs = self.list_window_needs(site, selection);
         let entries_per_robot = MAX_ENTRIES_READ_ELSEWHERE / needs.len().max(1) as u64;
         let robot_count = needs.iter().filter(|(_, need)| matches!(need, Need::Window { .. })).count() as u64;
         let scope = Scope {
@@ -135,6 +158,18 @@ impl Session {
         mut loader: Loader<'a>,
         plans: Vec<RobotPlan>,
     ) -> Result<Loader<'a>, QueryError> {
+        self.load_coverage(&mut loader, plans).await?;
+        self.timer.end_phase("decode");
+
+        let selection = loader.header.selection.clone();
+        self.note_unknown_types(&mut loader, selection).await?;
+        load_context(&mut loader).await?;
+        self.timer.end_phase("context");
+        Ok(loader)
+    }
+
+    /// Loads `plans`, and whatever else decides the coverage of their robots.
+    async fn load_coverage(&self, loader: &mut Loader<'_>, plans: Vec<RobotPlan>) -> Result<(), QueryError> {
         let spanning_robots: BTreeSet<_> =
             plans.iter().filter(|plan| plan.spans_window).map(|plan| plan.robot.id).collect();
         loader.load_window(plans).await?;
@@ -148,16 +183,15 @@ impl Session {
         let widened = widened.filter_map(|(id, _)| Some((self.state.robots.get(*id)?.clone(), Need::ProvenWindow)));
         let plans = self.planner.plan_reads(&loader.scope, widened.collect()).await?;
         loader.load_plans(plans).await?;
-        self.timer.end_phase("decode");
-
-        let selection = loader.header.selection.clone();
-        self.note_unknown_types(&mut loader, selection).await?;
-        load_context(&mut loader).await?;
-        self.timer.end_phase("context");
-        Ok(loader)
+        Ok(())
     }
 
-    fn list_window_needs(&self, site: &Site, selection: &Selection) -> Vec<(Arc<Robot>, Need)> {
+    fn list_window_needs<'a>(
+        &self,
+        site: &Site,
+        selection: &Selection,
+        robots: impl Iterator<Item = &'a Arc<Robot>>,
+    ) -> Vec<(Arc<Robot>, Need)> {
         let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
         let get_need = |robot: &Robot| {
             if !named_robots.is_empty() && !named_robots.contains(&robot.name) {
@@ -172,7 +206,6 @@ impl Session {
             let is_fixed = !self.state.get_fixed_locations(robot.id).is_empty();
             Need::Window { accepts_seals: robot.chains.len() == 1 && !is_forked && !is_fixed && !is_retired }
         };
-        let robots = self.state.robots.iter_site(site.id);
         let robots = robots.filter(|robot| robot.can_have_events_in(site.id, selection.from, selection.to));
         robots.map(|robot| (robot.clone(), get_need(robot))).collect()
     }

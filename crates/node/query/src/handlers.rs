@@ -13,6 +13,7 @@ use cbb_stitch::Verdicts;
 use cbb_storage::Store;
 
 use crate::count_service::CountMatches;
+use crate::irregularities::FindIrregularities;
 use crate::messages::{ContainsEntries, FindNames, IndexLookup, QuorumRead, ReadRecords, ShardRequest, ShardResponse};
 use crate::path_search::ReadEdges;
 use crate::scan::Scan;
@@ -42,6 +43,9 @@ pub(crate) fn register_handlers(
     handlers.register_quorum_read(mesh, |service, read: IndexLookup| async move { service.look_up_index(read).await });
     handlers.register_quorum_read(mesh, |service, read: FindNames| async move { service.find_names(read).await });
     handlers.register_quorum_read(mesh, |service, read: ReadEdges| async move { service.read_edges(read).await });
+    handlers.register_quorum_read(mesh, |service, read: FindIrregularities| async move {
+        Ok(service.find_irregularities(read).await)
+    });
     handlers.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });
     handlers.register_quorum_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
     handlers.register_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });

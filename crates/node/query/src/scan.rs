@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_causality::{ClockPolicy, Interval, Window, estimate_summary_times, to_signed_time};
+use cbb_control_state::Robot;
 use cbb_format::{
-    DecodedSegment, Entry, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags,
+    DecodedSegment, Entry, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary,
 };
 use cbb_platform::WorkClass;
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
+use futures::StreamExt;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -93,6 +94,22 @@ pub(crate) struct ScannedRobot {
     pub(crate) remainders: Vec<(StreamKey, Option<SequenceRange>)>,
 }
 
+impl ScannedRobot {
+    pub(crate) fn new(robot: &Robot) -> Self {
+        let revocations = Revocations::new(robot);
+        Self { robot: robot.id, enrolled_at: robot.enrolled_at, revocations, remainders: Vec::new() }
+    }
+
+    /// Returns what is left of `stream`, if an earlier request has started on it.
+    pub(crate) fn find_remainder(&self, stream: &StreamKey) -> Option<Option<SequenceRange>> {
+        self.remainders.iter().find(|(key, _)| key == stream).map(|(_, remainder)| *remainder)
+    }
+
+    pub(crate) fn has_remainder(&self) -> bool {
+        self.remainders.iter().any(|(_, remainder)| remainder.is_some())
+    }
+}
+
 /// Asks for the best matches among some robots.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Scan {
@@ -111,14 +128,8 @@ pub(crate) struct StreamScan {
     /// The entries that the replica holds between the window's proven bounds.
     pub(crate) held: SequenceSet,
     pub(crate) remainder: Option<SequenceRange>,
-    /// Whether no entry between the window's proven bounds is missing.
-    pub(crate) is_unbroken: bool,
-    /// Whether an entry is certainly after the window, and none before it arrived after its key's revocation.
-    pub(crate) is_sealed_past: bool,
-    /// Whether retention has removed something that the search would have read.
-    pub(crate) has_expiry: bool,
-    /// Whether the robot has declared dropped events near the window.
-    pub(crate) has_overflow: bool,
+    /// The sequences that this scan passed, and could not read.
+    pub(crate) unreadable: SequenceSet,
     pub(crate) is_forked: bool,
 }
 
@@ -138,6 +149,8 @@ pub(crate) struct Candidates {
     /// `None` until they are read, if they are not on the local disk.
     records: Option<Vec<StoredRecord>>,
     block: Summary,
+    /// The part of the block to visit. Records can extend past it, into blocks that have other times.
+    sequences: SequenceRange,
     /// The bounds of the block's first and last entry.
     times: [Interval; 2],
 }
@@ -151,8 +164,14 @@ impl QuorumRead for Scan {
     }
 }
 
-/// The candidates of some blocks of a stream, and what is left of its sequences after those.
-type Progress = (Vec<Candidates>, Option<SequenceRange>);
+/// The result of reading some blocks of a stream.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub(crate) blocks: Vec<Candidates>,
+    /// What is left of the sequences after those blocks.
+    pub(crate) rest: Option<SequenceRange>,
+    pub(crate) unreadable: Vec<SequenceRange>,
+}
 
 impl Service {
     pub(crate) async fn scan(&self, request: Scan) -> Result<(Vec<Match>, Vec<StreamScan>), ServiceError> {
@@ -171,20 +190,21 @@ impl Service {
                 scans.push(self.start_scan(filter, robot, status));
             }
         }
-        let mut scans: Vec<_> = futures::stream::iter(scans).buffered(MAX_CONCURRENT_STREAMS).try_collect().await?;
+        let mut scans: Vec<_> = futures::stream::iter(scans).buffered(MAX_CONCURRENT_STREAMS).collect().await;
         while best.limit > 0 && Instant::now() < deadline {
             let unfinished = scans.iter_mut().filter_map(|(filter, scan): &mut (StreamFilter, StreamScan)| {
-                Some(((filter.clone(), scan.remainder?), &mut scan.remainder))
+                Some(((filter.clone(), scan.remainder?), scan))
             });
-            let (requests, remainders): (Vec<_>, Vec<_>) = unfinished.take(ROUND_STREAMS).unzip();
+            let (requests, advanced): (Vec<_>, Vec<_>) = unfinished.take(ROUND_STREAMS).unzip();
             if requests.is_empty() {
                 break;
             }
             let mut blocks = Vec::new();
-            let progress = self.read_next_blocks(requests, best.narrow(window), best.is_newest_first).await?;
-            for ((candidates, rest), remainder) in progress.into_iter().zip(remainders) {
-                blocks.extend(candidates);
-                *remainder = rest;
+            let progress = self.read_next_blocks(requests, best.narrow(window), best.is_newest_first).await;
+            for (progress, scan) in progress.into_iter().zip(advanced) {
+                blocks.extend(progress.blocks);
+                scan.remainder = progress.rest;
+                progress.unreadable.into_iter().for_each(|range| scan.unreadable.insert(range));
             }
             best.add(self.find_matches(blocks).await?);
         }
@@ -221,52 +241,19 @@ impl Service {
         stream_filter: StreamFilter,
         robot: &ScannedRobot,
         status: StreamStatus,
-    ) -> Result<(StreamFilter, StreamScan), ServiceError> {
-        let StreamFilter { stream, filter, window, policy, .. } = stream_filter.clone();
-        let proven_range = find_proven_range(&self.store, &status, window).await?;
-        let earlier_remainder = robot.remainders.iter().find(|(key, _)| *key == stream);
-        let remainder = earlier_remainder.map_or(proven_range, |(_, remainder)| *remainder);
-        let head = status.ranges.iter().map(|range| range.sequences.last).max().unwrap_or(0);
-        let is_held = |needed: SequenceRange| {
-            let ends = [needed.first.saturating_sub(1), needed.last.min(head)];
-            status.ranges.iter().any(|range| ends.iter().all(|end| range.sequences.contains(*end)))
+    ) -> (StreamFilter, StreamScan) {
+        let (proven_range, unreadable) = match find_proven_range(&self.store, &status, stream_filter.window).await {
+            Ok(range) => (range, SequenceSet::default()),
+            Err(_) => (None, status.ranges.iter().map(|range| range.sequences).collect()),
         };
-        let hides_match = move |summary: &Summary| {
-            (summary.flags.intersects(SummaryFlags::EXPIRED) && summary.received_at >= window.from)
-                || (summary.flags.intersects(SummaryFlags::REDACTED)
-                    && filter.needs_payload()
-                    && filter.can_match_block(summary))
-        };
-        let (mut has_expiry, mut has_overflow) = (false, false);
-        if let Some(range) = proven_range {
-            has_expiry = self.store.find_first_block(&stream, range, hides_match).await?.is_some();
-            let is_overflow = |summary: &Summary| summary.flags.intersects(SummaryFlags::OVERFLOW);
-            has_overflow = self.store.find_first_block(&stream, range, is_overflow).await?.is_some();
-        }
-        let mut is_sealed_past = proven_range.is_some_and(|range| range.last <= head);
-        if !is_sealed_past {
-            let is_head_after =
-                move |index: &StreamIndex<'_>| match index.find_last_block(SequenceRange::ALL, |_| true)? {
-                    Some(block) => Ok(estimate_block_times(index, &block, &policy)?[1].is_after(window)),
-                    None => Ok(false),
-                };
-            is_sealed_past = self.store.search_stream(&stream, is_head_after).await?;
-        }
-        if is_sealed_past && let Some(range) = proven_range {
-            is_sealed_past = !robot.revocations.has_defect(&self.store, &stream, range).await?;
-        }
         let scan = StreamScan {
-            // A robot that sends expired entries again has a second branch, and no fork.
-            is_forked: status.is_forked && self.store.find_fork(&stream).await?.is_some(),
-            has_expiry,
-            has_overflow,
-            stream,
+            stream: status.key,
             held: status.ranges.iter().filter_map(|range| range.sequences.intersect(&proven_range?)).collect(),
-            remainder,
-            is_unbroken: proven_range.is_none_or(is_held),
-            is_sealed_past,
+            remainder: robot.find_remainder(&status.key).unwrap_or(proven_range),
+            unreadable,
+            is_forked: status.is_forked,
         };
-        Ok((stream_filter, scan))
+        (stream_filter, scan)
     }
 
     /// For each stream of `requests`, reads the next blocks of its sequences that can have a match in `window`.
@@ -275,21 +262,29 @@ impl Service {
         requests: Vec<(StreamFilter, SequenceRange)>,
         window: Window,
         is_newest_first: bool,
-    ) -> Result<Vec<Progress>, ServiceError> {
-        let requests = requests.into_iter().map(|request| (request.0.stream, request)).collect();
+    ) -> Vec<Progress> {
+        let requests = Vec::from_iter(requests.into_iter().map(|request| (request.0.stream, request)));
         let find = move |index: &StreamIndex<'_>, (filter, sequences): &(StreamFilter, SequenceRange)| {
             find_candidates(index, filter, *sequences, window, is_newest_first)
         };
-        let mut progress = self.store.search_streams(requests, find).await?;
-        let unread = progress.iter_mut().flat_map(|(blocks, _)| blocks).filter(|block| block.records.is_none());
-        let reads = Vec::from_iter(unread.map(|Candidates { filter, records, block, .. }| async move {
-            let mut page = self.store.read_records(&filter.stream, block.range.sequences, usize::MAX).await?;
-            page.records.retain(|record| filter.filter.can_match_block(record.get_summary()));
-            *records = Some(page.records);
-            Ok::<_, ServiceError>(())
+        let mut progress = self.store.search_streams(requests.clone(), find).await.unwrap_or_default();
+        // One unreadable index must not hide the other streams.
+        for (stream, request) in requests.into_iter().skip(progress.len()) {
+            let unreadable = Progress { unreadable: vec![request.1], ..Progress::default() };
+            progress.push(self.store.search_stream(&stream, move |it| find(it, &request)).await.unwrap_or(unreadable));
+        }
+        let unread = progress.iter_mut().flat_map(|it| &mut it.blocks).filter(|block| block.records.is_none());
+        let reads = Vec::from_iter(unread.map(|Candidates { filter, records, sequences, .. }| async move {
+            if let Ok(mut page) = self.store.read_records(&filter.stream, *sequences, usize::MAX).await {
+                page.records.retain(|record| filter.filter.can_match_block(record.get_summary()));
+                *records = Some(page.records);
+            }
         }));
-        futures::stream::iter(reads).buffer_unordered(MAX_CONCURRENT_STREAMS).try_collect::<()>().await?;
-        Ok(progress)
+        futures::stream::iter(reads).buffer_unordered(MAX_CONCURRENT_STREAMS).collect::<()>().await;
+        for Progress { blocks, unreadable, .. } in &mut progress {
+            unreadable.extend(blocks.extract_if(.., |block| block.records.is_none()).map(|block| block.sequences));
+        }
+        progress
     }
 }
 
@@ -326,7 +321,10 @@ fn find_candidates(
                 index.read_local_records(&matching.map(|summary| summary.range.sequences).collect(), usize::MAX)
             };
             let records = summaries.map(read).transpose()?.flatten();
-            let candidates = Candidates { filter: filter.clone(), records, block: Summary::clone(&block), times };
+            // In descending order, a block of another branch can end after the part that is left.
+            let unvisited = block.range.sequences.intersect(&sequences).filter(|_| !is_newest_first);
+            let (sequences, block) = (unvisited.unwrap_or(block.range.sequences), Summary::clone(&block));
+            let candidates = Candidates { filter: filter.clone(), records, block, sequences, times };
             byte_count += candidates.count_bytes();
             blocks.push(candidates);
         }
@@ -337,11 +335,11 @@ fn find_candidates(
         };
         rest = beyond.and_then(|beyond| beyond.intersect(&sequences));
     }
-    Ok((blocks, rest))
+    Ok(Progress { blocks, rest, unreadable: Vec::new() })
 }
 
 /// Returns the bounds of the first and the last entry of `block`, from the anchors around it.
-fn estimate_block_times(
+pub(crate) fn estimate_block_times(
     index: &StreamIndex<'_>,
     block: &Summary,
     policy: &ClockPolicy,
@@ -382,7 +380,9 @@ impl Candidates {
             }
             for entry in decoded.iter_entries() {
                 let header = &entry.header;
-                if !filter.matches_header(entry.event_type, entry.zone, header.pose, header.flags.urgent) {
+                if !self.sequences.contains(header.sequence)
+                    || !filter.matches_header(entry.event_type, entry.zone, header.pose, header.flags.urgent)
+                {
                     continue;
                 }
                 let interval = self.estimate_time(record.get_summary(), header.boot, header.monotonic_time);
@@ -395,9 +395,12 @@ impl Candidates {
     }
 
     fn estimate_time(&self, record: &Summary, boot: u32, monotonic_time: u64) -> Interval {
-        let (block, last_time, span) = match record.time_estimate.filter(|_| self.filter.is_forked) {
-            Some(estimate) => (record, estimate.into(), Interval::new(i64::MIN, record.received_at)),
-            None => (&self.block, self.times[1], Interval::new(self.times[0].earliest, self.times[1].latest)),
+        // The record of a forked stream can be on another branch than the block.
+        let (block, last_time, span) = if self.filter.is_forked {
+            let span = Interval::new(i64::MIN, record.received_at);
+            (record, record.time_estimate.map_or(span, Interval::from), span)
+        } else {
+            (&self.block, self.times[1], Interval::new(self.times[0].earliest, self.times[1].latest))
         };
         let [from, to] = [block.last.monotonic_time, monotonic_time].map(to_signed_time);
         let carried = self.filter.policy.carry(last_time, from, to).intersect(span);

@@ -50,7 +50,8 @@ pub struct Search {
 #[derive(Serialize)]
 pub(crate) struct UnsearchedRobot {
     robot: String,
-    reason: Reason,
+    /// A [`Reason`], `redacted` or `not_in_bundle`.
+    reason: &'static str,
 }
 
 #[derive(Default, Serialize)]
@@ -72,12 +73,17 @@ pub(crate) struct SearchFields {
 
 impl SearchFields {
     pub(crate) fn new(time_zone: &str, reasons: BTreeMap<String, Reason>, timed_out: bool, answer: &Answer) -> Self {
-        Self {
-            time_zone: time_zone.into(),
-            timed_out,
-            incomplete: timed_out || !reasons.is_empty() || !answer.get_header().is_registry_confirmed,
-            possibly_incomplete: reasons.into_iter().map(|(robot, reason)| UnsearchedRobot { robot, reason }).collect(),
-            ..Self::default()
+        let incomplete = timed_out || !answer.get_header().is_registry_confirmed;
+        let mut fields = Self { time_zone: time_zone.into(), timed_out, incomplete, ..Self::default() };
+        reasons.iter().for_each(|(robot, reason)| fields.add_robot(robot, reason.as_str()));
+        fields
+    }
+
+    /// Names `robot` as possibly incomplete, unless it already has a reason.
+    pub(crate) fn add_robot(&mut self, robot: &str, reason: &'static str) {
+        self.incomplete = true;
+        if let Err(index) = self.possibly_incomplete.binary_search_by_key(&robot, |listed| &listed.robot) {
+            self.possibly_incomplete.insert(index, UnsearchedRobot { robot: robot.into(), reason });
         }
     }
 }
@@ -134,7 +140,7 @@ impl Search {
     pub(crate) fn create_filter(&self, selection: &Selection, maps: &[Arc<ZoneMap>]) -> EventFilter {
         let area = Area { zones: &selection.zones, circle: selection.near, maps };
         EventFilter {
-            regions: area.list_regions().iter().map(Region::to_event_region).collect(),
+            regions: area.list_regions().iter().map(Region::to_search_region).collect(),
             ..self.filter.clone()
         }
     }
@@ -144,22 +150,54 @@ impl Search {
         // The bundle's area selected its robots; this search's area filters their events.
         let outer = Selection { zones: Vec::new(), near: None, ..answer.get_header().selection.clone() };
         self.selections[0].check_inside(&outer).map_err(|error| QueryError::InvalidInput(error.to_string()))?;
-        self.search_listed_events(answer)
+        let Selection { zones, near, .. } = self.selections[0].clone();
+        let is_in_area = Selection { zones, near, ..outer }.check_inside(&answer.get_header().selection).is_ok();
+        let summary = answer.get_summary();
+        let is_omitted = |robot: &&String| {
+            !is_in_area && self.selections[0].accepts_robot(robot) && summary.selected.binary_search(robot).is_err()
+        };
+        let robots = summary.covered.iter().chain(summary.incomplete.iter().map(|span| &span.robot));
+        self.search_bundle(answer, robots.filter(is_omitted))
     }
 
     /// Like [`Self::answer_from`], also for a selection of which the bundle has only context.
     pub fn search_listed_events(&self, answer: &Answer) -> Result<EventList, QueryError> {
+        self.search_bundle(answer, std::iter::empty())
+    }
+
+    fn search_bundle<'a>(
+        &self,
+        answer: &Answer,
+        omitted_robots: impl Iterator<Item = &'a String>,
+    ) -> Result<EventList, QueryError> {
         let (header, selection) = (answer.get_header(), &self.selections[0]);
-        let spans = answer.get_summary().incomplete.iter().filter(|span| selection.accepts_robot(&span.robot));
+        let spans = (answer.get_summary().incomplete.iter())
+            .filter(|it| selection.accepts_robot(&it.robot) && it.from <= selection.to && selection.from <= it.to);
         let reasons = spans.map(|span| (span.robot.clone(), span.reason)).collect();
         let mut fields = SearchFields::new(&header.site.time_zone, reasons, false, answer);
+        omitted_robots.for_each(|robot| fields.add_robot(robot, "not_in_bundle"));
         fields.unknown_types = selection.list_absent_types(answer.get_robots());
-        let matches = self.filter_events(answer, &[self.create_filter(selection, &header.maps)], answer.events())?;
+        let filters = [self.create_filter(selection, &header.maps)];
+        let matches = self.filter_events(answer, &filters, answer.events(), &mut fields)?;
         let mut counts = CountTable::default();
-        if let SearchOutput::Counts(count_fields) = &self.output {
-            let counter = Counter::new(count_fields, &header.site.time_zone, selection.window());
+        self.count_events(&matches, &[&header.site.time_zone], &mut counts)?;
+        Ok(self.create_list(fields, matches, counts))
+    }
+
+    /// Adds `matches` to `counts`, if this search counts. `time_zones` has one element per selection.
+    pub(crate) fn count_events(
+        &self,
+        matches: &[SiteEvent<'_>],
+        time_zones: &[impl AsRef<str>],
+        counts: &mut CountTable,
+    ) -> Result<(), QueryError> {
+        let SearchOutput::Counts(count_fields) = &self.output else {
+            return Ok(());
+        };
+        for (selection, time_zone) in self.selections.iter().zip(time_zones) {
+            let counter = Counter::new(count_fields, time_zone.as_ref(), selection.window());
             let mut tallies = BTreeMap::new();
-            for (event, _) in &matches {
+            for (event, _) in matches.iter().filter(|(_, site)| *site == selection.site) {
                 let tally = tallies.entry(event.robot()).or_default();
                 counter.add_event(tally, event.event_type(), event.zone().unwrap_or_default(), event.interval());
             }
@@ -167,15 +205,17 @@ impl Search {
                 counts.add_tally(count_fields, &selection.site, robot, tally)?;
             }
         }
-        Ok(self.create_list(fields, matches, counts))
+        Ok(())
     }
 
     /// Returns those of `events` that match. `filters` has one element per selection.
+    /// It names in `fields` each robot of which a payload that it needs is withheld.
     pub(crate) fn filter_events<'a>(
         &'a self,
         answer: &'a Answer,
         filters: &[EventFilter],
         events: impl Iterator<Item = Event<'a>>,
+        fields: &mut SearchFields,
     ) -> Result<Vec<SiteEvent<'a>>, QueryError> {
         let (mut matches, mut payloads) = (Vec::new(), answer.payload_reader());
         for event in events {
@@ -186,11 +226,17 @@ impl Search {
                     && selection.accepts_robot(event.robot())
                     && filter.matches_header(event.event_type(), zone, event.pose(), event.is_urgent())
             });
-            if let Some((selection, filter)) = site
-                && (!filter.needs_payload() || payloads.read(&event)?.is_some_and(|it| filter.matches_payload(it)))
-            {
-                matches.push((event, &*selection.site));
+            let Some((selection, filter)) = site else { continue };
+            if filter.needs_payload() {
+                let payload = payloads.read(&event)?;
+                if payload.is_none() {
+                    fields.add_robot(event.robot(), "redacted");
+                }
+                if !payload.is_some_and(|payload| filter.matches_payload(payload)) {
+                    continue;
+                }
             }
+            matches.push((event, &*selection.site));
         }
         Ok(matches)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cbb_control_state::{Robot, Shard, Site};
 use cbb_evidence::{Reason, RobotRecord, Selection, SiteScope, Window};
-use cbb_format::{ChainId, NodeId, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
+use cbb_format::{NodeId, RobotId, SequenceRange, SequenceSet, StreamKey};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -14,19 +14,28 @@ use crate::QueryError;
 use crate::count::{CountField, CountTable};
 use crate::count_service::{CountMatches, CountedStream};
 use crate::filter::EventFilter;
-use crate::revocation::Revocations;
 use crate::scan::{BestMatches, Scan, ScannedRobot, StreamScan};
 use crate::search::{Search, SearchOutput};
 use crate::session::Session;
-use crate::shard_client::ShardClient;
 
 /// The groups that one search scans at once, for each node that holds some of them.
 const CONCURRENT_GROUPS_PER_NODE: usize = 4;
+
+/// Some entries of each of some streams.
+pub(crate) type StreamSequences = BTreeMap<StreamKey, SequenceSet>;
+
+fn insert_sequences(sets: &mut StreamSequences, stream: StreamKey, sequences: &SequenceSet) {
+    sequences.get_ranges().iter().for_each(|range| sets.entry(stream).or_default().insert(*range));
+}
 
 /// What the scans of a search have found.
 pub(crate) struct ScanOutcome {
     pub(crate) best: BestMatches,
     pub(crate) counts: CountTable,
+    /// The entries whose matches `counts` lacks, since they need the query's evaluation.
+    pub(crate) deferred: StreamSequences,
+    /// The entries whose matches are in `counts`.
+    tallied: StreamSequences,
     /// By robot name: why matches may be missing.
     pub(crate) reasons: BTreeMap<String, Reason>,
     pub(crate) is_timed_out: bool,
@@ -35,18 +44,18 @@ pub(crate) struct ScanOutcome {
 }
 
 /// The robots of one shard that were in one site during `window`.
-struct Group<'a> {
+pub(crate) struct Group<'a> {
     index: usize,
-    site: &'a Site,
-    shard: &'a Shard,
-    window: Window,
-    filter: EventFilter,
-    robots: BTreeMap<RobotId, Arc<Robot>>,
+    pub(crate) site: &'a Site,
+    pub(crate) shard: &'a Shard,
+    pub(crate) window: Window,
+    pub(crate) filter: EventFilter,
+    pub(crate) robots: BTreeMap<RobotId, Arc<Robot>>,
 }
 
 /// What the groups of one search share.
-struct SiteScan<'a> {
-    shards: &'a ShardClient,
+pub(crate) struct SiteScan<'a> {
+    pub(crate) session: &'a Session,
     search: &'a Search,
     deadline: Instant,
     outcome: Mutex<ScanOutcome>,
@@ -69,17 +78,24 @@ impl Session {
         let outcome = ScanOutcome {
             best: BestMatches { matches: Vec::new(), limit, is_newest_first },
             counts: CountTable::default(),
+            deferred: StreamSequences::new(),
+            tallied: StreamSequences::new(),
             reasons: BTreeMap::new(),
             is_timed_out: false,
             fractions: vec![0.0; groups.len()],
         };
-        let scan = SiteScan { shards: &self.shards, search, deadline, outcome: outcome.into() };
+        let scan = SiteScan { session: self, search, deadline, outcome: outcome.into() };
         search.progress.send_modify(|_| ());
         let node_count = BTreeSet::from_iter(groups.iter().flat_map(|group| group.shard.list_nodes())).len();
         let scans = Vec::from_iter(groups.iter().map(|group| scan.run_group(group)));
         let scans = futures::stream::iter(scans).buffer_unordered(CONCURRENT_GROUPS_PER_NODE * node_count.max(1));
         scans.try_collect::<()>().await?;
-        Ok(scan.outcome.into_inner())
+        let mut outcome = scan.outcome.into_inner();
+        // An entry near a move can be certain in one site's scan, and deferred in the other's.
+        for (stream, tallied) in &outcome.tallied {
+            outcome.deferred.entry(*stream).and_modify(|deferred| *deferred = deferred.subtract(tallied));
+        }
+        Ok(outcome)
     }
 
     fn add_groups<'a>(
@@ -114,13 +130,11 @@ impl Session {
 
 impl SiteScan<'_> {
     async fn run_group(&self, group: &Group<'_>) -> Result<(), QueryError> {
-        let create = |robot: &Arc<Robot>| ScannedRobot {
-            robot: robot.id,
-            enrolled_at: robot.enrolled_at,
-            revocations: Revocations::new(robot),
-            remainders: Vec::new(),
-        };
-        let mut unfinished: Vec<ScannedRobot> = group.robots.values().map(create).collect();
+        futures::try_join!(self.scan_group(group), self.assess_coverage(group)).map(drop)
+    }
+
+    async fn scan_group(&self, group: &Group<'_>) -> Result<(), QueryError> {
+        let mut unfinished = Vec::from_iter(group.robots.values().map(|robot| ScannedRobot::new(robot)));
         while !unfinished.is_empty() && !self.check_timeout() {
             let replies = self.scan_robots(group, &unfinished).await?;
             if let SearchOutput::Counts(fields) = &self.search.output {
@@ -130,12 +144,12 @@ impl SiteScan<'_> {
             let (views, mut remaining_robots) = (group_by_robot(&replies), 0.0);
             unfinished.retain_mut(|robot| {
                 let views = views.get(&robot.robot).map_or(&[][..], Vec::as_slice);
-                robot.remainders = merge_remainders(views);
+                robot.remainders = merge_remainders(views.iter().map(|view| (view.stream, view.remainder)));
                 let count_remaining =
                     |view: &&StreamScan| view.held.intersect(&view.remainder.into_iter().collect()).get_count();
                 let held_count: u64 = views.iter().map(|view| view.held.get_count()).sum();
                 remaining_robots += views.iter().map(count_remaining).sum::<u64>() as f64 / held_count.max(1) as f64;
-                robot.remainders.iter().any(|(_, remainder)| remainder.is_some())
+                robot.has_remainder()
             });
             self.report_progress(group, 1.0 - remaining_robots / group.robots.len() as f64);
         }
@@ -143,7 +157,7 @@ impl SiteScan<'_> {
     }
 
     /// Returns whether the deadline has passed, and notes that in the outcome.
-    fn check_timeout(&self) -> bool {
+    pub(crate) fn check_timeout(&self) -> bool {
         let is_timed_out = Instant::now() >= self.deadline;
         self.outcome.lock().is_timed_out |= is_timed_out;
         is_timed_out
@@ -156,11 +170,15 @@ impl SiteScan<'_> {
         self.search.progress.send_if_modified(|sent| std::mem::replace(sent, percent.max(*sent)) < percent);
     }
 
-    fn add_reason(&self, group: &Group<'_>, robot: RobotId, reason: Reason) {
-        let robot = &group.robots[&robot];
-        // A robot that was not in service need not have recorded anything.
-        if reason != Reason::NotSealed || robot.was_in_site(group.site.id, group.window.from, group.window.to) {
-            self.outcome.lock().reasons.insert(robot.name.clone(), reason);
+    pub(crate) fn get_reason(&self, robot: &Robot) -> Option<Reason> {
+        self.outcome.lock().reasons.get(&robot.name).copied()
+    }
+
+    /// Keeps a robot's first reason, unless that is `not_sealed`, which every range up to the present has.
+    pub(crate) fn add_reason(&self, robot: &str, reason: Reason) {
+        let reasons = &mut self.outcome.lock().reasons;
+        if reasons.get(robot).is_none_or(|known| *known == Reason::NotSealed) {
+            reasons.insert(robot.into(), reason);
         }
     }
 
@@ -173,7 +191,7 @@ impl SiteScan<'_> {
             best: self.outcome.lock().best.clone(),
             robots: robots.to_vec(),
         };
-        let (quorum, mut replies) = (self.shards.read_quorum(group.shard, request).await?, Vec::new());
+        let (quorum, mut replies) = (self.session.shards.read_quorum(group.shard, request).await?, Vec::new());
         for (node, (matches, streams)) in quorum.replies {
             self.outcome.lock().best.add(matches);
             replies.push((node, streams));
@@ -181,9 +199,8 @@ impl SiteScan<'_> {
         let views = group_by_robot(&replies);
         for ScannedRobot { robot, .. } in robots {
             let views = views.get(robot).map_or(&[][..], Vec::as_slice);
-            if let Some(reason) = if quorum.is_quorum { find_reason(views) } else { Some(Reason::ReplicasUnavailable) }
-            {
-                self.add_reason(group, *robot, reason);
+            if !quorum.is_quorum || views.iter().any(|view| has_unread_entries(view, views)) {
+                self.add_reason(&group.robots[robot].name, Reason::ReplicasUnavailable);
             }
         }
         Ok(replies)
@@ -196,25 +213,24 @@ impl SiteScan<'_> {
         fields: &[CountField],
         replies: Replies,
     ) -> Result<(), QueryError> {
-        // By chain, because a salvaged entry can also have arrived with its seal.
-        let mut uncounted: BTreeMap<(RobotId, ChainId), SequenceSet> = BTreeMap::new();
-        let get_key = |stream: &StreamKey| (stream.robot, stream.chain);
+        let (mut uncounted, mut forked_streams) = (StreamSequences::new(), BTreeSet::new());
         for view in replies.iter().flat_map(|(_, views)| views) {
-            let sequences = uncounted.entry(get_key(&view.stream)).or_default();
-            view.held.get_ranges().iter().for_each(|range| sequences.insert(*range));
+            insert_sequences(&mut uncounted, view.stream, &view.held);
+            forked_streams.extend(view.is_forked.then_some(view.stream));
         }
-        let count_entries = |sets: &BTreeMap<_, SequenceSet>| sets.values().map(SequenceSet::get_count).sum::<u64>();
-        let (entry_count, cluster) = (count_entries(&uncounted), &self.shards.cluster);
-        let classes = [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed];
-        for (class, reply_index) in
-            classes.into_iter().flat_map(|it| std::iter::repeat(it).zip(0..replies.len())).collect::<Vec<_>>()
-        {
-            let (node, views) = &replies[reply_index];
+        let count_entries = |sets: &StreamSequences| sets.values().map(SequenceSet::get_count).sum::<u64>();
+        let (entry_count, cluster) = (count_entries(&uncounted), &self.session.shards.cluster);
+        for (node, views) in &replies {
+            // What this replica cannot read is left to the next.
+            let mut unassigned = StreamSequences::from_iter(
+                views.iter().filter_map(|view| Some((view.stream, view.held.intersect(uncounted.get(&view.stream)?)))),
+            );
             loop {
-                let streams = views.iter().filter(|view| view.stream.class == class).map(|view| CountedStream {
-                    stream: view.stream,
-                    enrolled_at: group.robots[&view.stream.robot].enrolled_at,
-                    sequences: view.held.intersect(&uncounted[&get_key(&view.stream)]),
+                let streams = std::mem::take(&mut unassigned).into_iter().map(|(stream, sequences)| CountedStream {
+                    stream,
+                    enrolled_at: group.robots[&stream.robot].enrolled_at,
+                    sequences,
+                    is_forked: forked_streams.contains(&stream),
                 });
                 let request = CountMatches {
                     window: group.window,
@@ -233,18 +249,21 @@ impl SiteScan<'_> {
                 let Ok(Ok(counts)) = cluster.mesh.call(*node, &request, cluster.get_call_timeout(*node)).await else {
                     break;
                 };
-                for (CountedStream { stream, sequences, .. }, (tally, remainder)) in request.streams.iter().zip(counts)
-                {
-                    let robot = &group.robots[&stream.robot].name;
-                    self.outcome.lock().counts.add_tally(fields, &group.site.name, robot, tally)?;
-                    let counted = sequences.subtract(&remainder);
-                    uncounted.entry(get_key(stream)).and_modify(|sequences| *sequences = sequences.subtract(&counted));
+                for (CountedStream { stream, sequences, .. }, count) in request.streams.into_iter().zip(counts) {
+                    let (robot, outcome) = (&group.robots[&stream.robot].name, &mut *self.outcome.lock());
+                    outcome.counts.add_tally(fields, &group.site.name, robot, count.tally)?;
+                    let counted = sequences.subtract(&count.remainder).subtract(&count.unreadable);
+                    let tallied = counted.intersect(&count.tallied.into_iter().collect()).subtract(&count.deferred);
+                    insert_sequences(&mut outcome.tallied, stream, &tallied);
+                    insert_sequences(&mut outcome.deferred, stream, &count.deferred);
+                    uncounted.entry(stream).and_modify(|sequences| *sequences = sequences.subtract(&counted));
+                    unassigned.insert(stream, count.remainder);
                 }
                 self.report_progress(group, 1.0 - count_entries(&uncounted) as f64 / entry_count as f64);
             }
         }
-        for ((robot, _), _) in uncounted.iter().filter(|(_, sequences)| !sequences.is_empty()) {
-            self.add_reason(group, *robot, Reason::ReplicasUnavailable);
+        for (stream, _) in uncounted.iter().filter(|(_, sequences)| !sequences.is_empty()) {
+            self.add_reason(&group.robots[&stream.robot].name, Reason::ReplicasUnavailable);
         }
         self.report_progress(group, 1.0);
         Ok(())
@@ -257,33 +276,23 @@ fn group_by_robot(replies: &Replies) -> BTreeMap<RobotId, Vec<&StreamScan>> {
     views
 }
 
-/// Returns why some of a robot's entries in the window may not have been searched.
-fn find_reason(views: &[&StreamScan]) -> Option<Reason> {
-    let sealed = || views.iter().filter(|view| view.stream.class == StreamClass::Sealed);
-    if sealed().any(|view| view.is_forked) {
-        return Some(Reason::Fork);
-    }
-    if views.iter().any(|view| view.has_expiry) {
-        return Some(Reason::Expired);
-    }
-    if sealed().any(|view| !sealed().any(|other| other.stream == view.stream && other.is_unbroken)) {
-        return Some(Reason::BacklogPending);
-    }
-    if views.iter().any(|view| view.has_overflow) {
-        return Some(Reason::Overflow);
-    }
-    (!sealed().any(|view| view.is_sealed_past)).then_some(Reason::NotSealed)
+/// Returns whether `view` could not read entries that none of the other `views` has read.
+fn has_unread_entries(view: &StreamScan, views: &[&StreamScan]) -> bool {
+    let others = views.iter().filter(|other| other.stream == view.stream);
+    !others.fold(view.unreadable.clone(), |unread, it| unread.subtract(&it.held.subtract(&it.unreadable))).is_empty()
 }
 
 /// Returns, for each stream, a range that contains what any replica has left to scan.
-fn merge_remainders(views: &[&StreamScan]) -> Vec<(StreamKey, Option<SequenceRange>)> {
+pub(crate) fn merge_remainders(
+    views: impl Iterator<Item = (StreamKey, Option<SequenceRange>)>,
+) -> Vec<(StreamKey, Option<SequenceRange>)> {
     let mut remainders: BTreeMap<StreamKey, Option<SequenceRange>> = BTreeMap::new();
-    for view in views {
-        let merged = remainders.entry(view.stream).or_default();
+    for (stream, remainder) in views {
+        let merged = remainders.entry(stream).or_default();
         let enclose = |left: SequenceRange, right: SequenceRange| {
             SequenceRange::new(left.first.min(right.first), left.last.max(right.last))
         };
-        *merged = merged.iter().copied().chain(view.remainder).reduce(enclose);
+        *merged = merged.iter().copied().chain(remainder).reduce(enclose);
     }
     remainders.into_iter().collect()
 }

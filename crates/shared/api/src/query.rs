@@ -474,7 +474,7 @@ pub struct SearchResponse {
     /// The requested types that no stored event has.
     #[serde(default)]
     pub unknown_types: Vec<String>,
-    /// The robots that may have further matches. Only a query gives exact coverage.
+    /// The robots that may have further matches. A query gives their missing spans.
     pub possibly_incomplete: Vec<UnsearchedRobot>,
     /// The matches in causal order, or in its reverse with `newest_first`.
     pub events: Vec<EventRow>,

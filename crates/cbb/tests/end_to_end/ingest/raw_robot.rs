@@ -124,7 +124,7 @@ impl RawRobot {
             time_estimate: None,
             zone: "".into(),
             zone_since_sequence: FIRST_EVENT - 1,
-            zone_since_monotonic_time: header.monotonic_time,
+            zone_since_monotonic_time: self.entries[FIRST_EVENT as usize - 2].header.monotonic_time,
             bounds: None,
         };
         builder.push_seal(&seal.sign(&self.key));
@@ -164,6 +164,23 @@ impl Connection {
     pub async fn send_message(&mut self, message: &impl serde::Serialize, attachment: Option<Bytes>) {
         self.writer.queue_frame(message, attachment);
         self.writer.flush().await.unwrap();
+    }
+
+    /// Returns an anchor at `monotonic_time`, unless the node has no confirmed time.
+    pub async fn fetch_anchor(&mut self, monotonic_time: u64) -> Option<cbb_format::system::Anchor> {
+        self.send_message(&RobotMessage::TimeRequest { monotonic_time }, None).await;
+        loop {
+            if let NodeMessage::Time { time, .. } = self.reader.read_frame().await.unwrap().decode().unwrap() {
+                let ((beacon, node_time), [request_monotonic_time, reply_monotonic_time]) =
+                    (time?, [monotonic_time; 2]);
+                return Some(cbb_format::system::Anchor {
+                    beacon,
+                    request_monotonic_time,
+                    reply_monotonic_time,
+                    node_time,
+                });
+            }
+        }
     }
 
     /// Returns the next message that answers a segment or ends the connection.

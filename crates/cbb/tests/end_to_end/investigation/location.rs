@@ -7,7 +7,7 @@ use crate::harness::list_field;
 use crate::robot_session::run_query;
 
 /// Draws each zone from its `x` range and y = -10 m to 10 m.
-async fn update_map(cluster: &TestCluster, zones: &[(&str, i32, i32)]) {
+pub(super) async fn update_map(cluster: &TestCluster, zones: &[(&str, i32, i32)]) {
     let draw = |&(name, left, right): &(&str, i32, i32)| {
         let ring = [[left, -10], [right, -10], [right, 10], [left, 10], [left, -10]];
         json!({"type": "Feature", "properties": {"name": name}, "geometry": {"type": "Polygon", "coordinates": [ring]}})

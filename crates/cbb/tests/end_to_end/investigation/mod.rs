@@ -4,6 +4,7 @@ mod allocator;
 mod coverage;
 mod diff;
 mod explain;
+mod explain_gaps;
 mod late_fork;
 mod limits;
 mod location;
@@ -11,7 +12,9 @@ mod parts;
 mod query;
 mod replicas;
 mod search;
+mod search_agreement;
 pub mod stitching;
+mod unsaved;
 
 use jiff::Timestamp;
 use serde_json::Value;

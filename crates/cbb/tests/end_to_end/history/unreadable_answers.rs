@@ -1,0 +1,57 @@
+//! Searches, explanations and citations when a part of the record has expired or cannot be read.
+
+use super::*;
+use crate::investigation::record_event;
+use crate::robot_session::list_events;
+
+#[tokio::test]
+async fn path_search_is_incomplete_across_expired_entries() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "door"]).await;
+    let cause = record_event(&cluster, "door", json!({"type": "limit", "retained": true})).await;
+    let mut events = vec![json!({"type": "tick"}); 10_000];
+    events[5000] = json!({"type": "receive", "citations": [cause["token"]]});
+    Incident::record(&cluster, &events).await;
+    archive_everything(&cluster).await;
+    advance_clocks(&cluster, 40).await;
+    let effect = record_event(&cluster, "cart", json!({"type": "collision"})).await;
+    let command_line = format!("explain door:{} cart:{} --format json", cause["sequence"], effect["sequence"]);
+    assert_eq!(cluster.run(&command_line).await.parse_json()["relation"], "happened_before");
+
+    cluster.run("retention set --other-types --max-age 30d").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 5000);
+    let relation = cluster.run(&command_line).await.parse_json();
+    assert_eq!((&relation["path"], &relation["search_complete"]), (&json!([]), &json!(false)));
+}
+
+#[tokio::test]
+async fn archive_outage_gives_no_pending_citation_and_no_silently_shorter_search() {
+    let settings = format!("{DIRECTORY_ARCHIVE}[query]\nmemory_mib = 4");
+    let cluster = start_with_robots(&settings, &["cart", "door"]).await;
+    let causes = record_with(&cluster, "door", "", &vec![json!({"type": "open"}); 20_000]).await;
+    wait_until_logged(&cluster, &close_window(&cluster, Timestamp::now(), &["door"]).await).await;
+    archive_everything(&cluster).await;
+    let start = Timestamp::now();
+    let events =
+        Vec::from_iter(causes.iter().step_by(200).map(|it| json!({"type": "stop", "citations": [it["token"]]})));
+    record_with(&cluster, "cart", "", &events).await;
+    crate::robot_session::enroll_robot(&cluster, "lift").await;
+    record_with(&cluster, "lift", "", &events).await;
+    let window = close_window(&cluster, start, &["cart", "lift"]).await;
+    for (is_readable, expected_status) in [(true, "resolved"), (false, "unchecked")] {
+        if !is_readable {
+            find_files(&cluster, "/objects/").iter().for_each(|(_, path)| std::fs::write(path, "").unwrap());
+            restart_nodes(&cluster, |_| ()).await;
+        }
+        let answer = run_query(&cluster, &format!("{window} --robot lift")).await;
+        let statuses = Vec::from_iter(list_events(&answer).into_iter().map(|event| &event["citations"][0]["status"]));
+        assert_eq!(statuses, vec![expected_status; events.len()]);
+        for robot in ["cart", "lift"] {
+            let search = format!("search {window} --robot {robot} --type stop --limit 1000 --format json");
+            let found = cluster.run(&search).await.parse_json();
+            let (is_whole, is_incomplete) =
+                (list_types(&found["events"]).len() == events.len(), found["incomplete"] == true);
+            assert!(is_whole || is_incomplete, "{robot}: {found}");
+            assert!(!is_incomplete || (robot == "cart" && !is_readable), "{robot}: {}", found["possibly_incomplete"]);
+        }
+    }
+}

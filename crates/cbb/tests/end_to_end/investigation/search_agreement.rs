@@ -1,0 +1,191 @@
+//! Searches and counts agree with each other, and with the query's coverage.
+
+use cbb_format::system::SystemEvent;
+use serde_json::json;
+
+use super::*;
+use crate::harness::{list_field, wait_until};
+use crate::ingest::raw_robot::RawRobot;
+use crate::robot_session::{RunningAgent, list_events, run_query};
+
+async fn run_search(cluster: &TestCluster, options: &str) -> Value {
+    cluster.run(&format!("search {options} --format json")).await.parse_json()
+}
+
+/// Returns `ROBOT REASON` for each robot that a search names.
+fn list_search_reasons(found: &Value) -> Vec<String> {
+    let reasons = list_reasons(&json!({"incomplete": found["possibly_incomplete"]}));
+    assert_eq!(found["incomplete"], !reasons.is_empty());
+    reasons
+}
+
+/// Returns the number of listed matches, and the count.
+async fn count_matches(cluster: &TestCluster, options: &str) -> [usize; 2] {
+    let listed = run_search(cluster, &format!("{options} --limit 10000")).await;
+    let counted = run_search(cluster, &format!("{options} --count")).await;
+    [listed["events"].as_array().unwrap().len(), counted["total_count"].as_u64().unwrap() as usize]
+}
+
+#[tokio::test]
+async fn search_count_and_explain_name_the_robots_that_the_query_names() {
+    let robots = ["crashed", "dropping", "healthy", "replaced"];
+    let cluster = start_with_robots("", &[&robots[..], &["retired"]].concat()).await;
+    cluster.run("robot retire retired").await.assert_success();
+    let (start, mut agents) = (Timestamp::now(), Vec::new());
+    for robot in ["crashed", "replaced", "retired", "dropping"] {
+        agents.push(RunningAgent::start(&cluster, robot, ""));
+        agents.last_mut().unwrap().save_event(json!({"type": "stop"})).await;
+    }
+    let mut dropping_agent = agents.pop().unwrap();
+    futures::future::join_all(agents.into_iter().map(RunningAgent::kill)).await;
+    std::fs::remove_dir_all(cluster.get_path("replaced/spool")).unwrap();
+    for _ in 0..3 {
+        record_event(&cluster, "healthy", json!({"type": "stop"})).await;
+    }
+    let end = Timestamp::now();
+    record_with(&cluster, "replaced", "", &[]).await;
+    // The declaration is in a later block than the first anchor after the window.
+    wait_for_event_age(&cluster, "--type stop", 6).await;
+    let age_ms = Timestamp::now().duration_since(start).as_millis();
+    dropping_agent.send_request(json!({"command": "report_dropped_events", "event_count": 2, "age_ms": age_ms})).await;
+    dropping_agent.finish().await;
+    let long_window = format!("--site plant --from {start} --to {}", Timestamp::now());
+    close_window(&cluster, Timestamp::now(), &robots).await;
+
+    let expected = ["crashed unclean_restart", "dropping overflow", "replaced not_sealed", "retired not_sealed"];
+    for window in [format!("--site plant --from {start} --to {end}"), long_window] {
+        assert_eq!(list_reasons(&run_query(&cluster, &window).await), expected);
+        for output in ["", "--count"] {
+            let found = run_search(&cluster, &format!("{window} --type stop {output}")).await;
+            assert_eq!(list_search_reasons(&found), expected, "{window} {output}");
+        }
+    }
+    for robot in robots {
+        let explanation = cluster.run(&format!("explain {robot} --at {end} --format json")).await.parse_json();
+        assert_eq!(explanation["search_complete"], robot == "healthy", "{robot}");
+    }
+}
+
+#[tokio::test]
+async fn counts_each_entry_of_each_branch_once() {
+    let cluster = TestCluster::start().await;
+    let robot = RawRobot::enroll(&cluster, "cart").await;
+    let mut connection = robot.connect(0).await;
+    connection.upload(robot.genesis_segment.clone()).await.unwrap();
+    for stop_indexes in [[0, 8, 12, 15], [0, 4, 10, 15]] {
+        let mut branch = robot.clone();
+        (0..20)
+            .for_each(|index| branch.record(if stop_indexes.contains(&index) { "stop" } else { "tick" }, b"", |_| {}));
+        connection.upload(branch.build_segment(2, 22)).await.unwrap();
+    }
+    assert_eq!(count_matches(&cluster, "--type stop").await, [7; 2]);
+}
+
+#[tokio::test]
+async fn counts_only_the_range_after_a_resend_with_other_boundaries() {
+    let cluster = TestCluster::start().await;
+    let (mut robot, mut anchor_time) = (RawRobot::enroll(&cluster, "cart").await, 0);
+    let mut connection = robot.connect(0).await;
+    connection.upload(robot.genesis_segment.clone()).await.unwrap();
+    robot.record_events(2, "early");
+    robot.record("tick", b"early", |header| anchor_time = header.monotonic_time + 60_000_000_000);
+    connection.upload(robot.build_segment(2, 5)).await.unwrap();
+    let end = Timestamp::now();
+    let is_later =
+        |anchor: &cbb_format::system::Anchor| i128::from(anchor.beacon.issued.earliest) > end.as_nanosecond();
+    let anchor =
+        wait_until("a beacon is after the range", async || connection.fetch_anchor(anchor_time).await.filter(is_later));
+    let anchor = SystemEvent::Anchor(anchor.await);
+    robot.record(anchor.get_type(), &anchor.encode(), |header| header.monotonic_time = anchor_time);
+    robot.record_events(40, "late");
+    connection.upload(robot.build_segment(2, 46)).await.unwrap();
+
+    assert_eq!(count_matches(&cluster, "--type tick").await, [43; 2]);
+    let window = format!("--site plant --from 2020-01-01T00:00:00Z --to {end} --type tick");
+    assert_eq!(list_events(&run_query(&cluster, &window).await).len(), 3);
+    assert_eq!(count_matches(&cluster, &window).await, [3; 2]);
+}
+
+#[tokio::test]
+async fn counts_an_event_once_although_its_bounds_include_a_move() {
+    let cluster = start_with_robots("", &[]).await;
+    cluster.run("site create depot").await.assert_success();
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    robot.record_events(10, "");
+    cluster.run("robot move cart --site depot").await.assert_success();
+    let mut connection = robot.connect(0).await;
+    connection.upload_all(&[robot.genesis_segment.clone(), robot.build_segment(2, 12)]).await;
+    for site in ["", "--site plant", "--site depot"] {
+        assert_eq!(count_matches(&cluster, &format!("{site} --type tick")).await, [10; 2], "{site}");
+    }
+}
+
+#[tokio::test]
+async fn counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it() {
+    let cluster = start_with_robots("", &["keeping", "losing"]).await;
+    for robot in ["keeping", "losing"] {
+        let (directory, image) = (cluster.get_path(robot), cluster.get_path(format!("{robot}-image")));
+        let original_settings = std::fs::read_to_string(directory.join("robot.toml")).unwrap();
+        let mut settings: toml::Table = original_settings.parse().unwrap();
+        settings["options"]
+            .as_table_mut()
+            .unwrap()
+            .extend(["seal_interval_ms", "heartbeat_interval_ms"].map(|key| (key.to_owned(), 3_600_000.into())));
+        std::fs::write(directory.join("robot.toml"), settings.to_string()).unwrap();
+        let mut agent = RunningAgent::start(&cluster, robot, "--offline");
+        agent.send_request(json!({"type": "drive"})).await;
+        agent.send_request(json!({"command": "flush"})).await;
+        std::fs::write(directory.join("robot.toml"), original_settings).unwrap();
+        crate::robot_faults::copy_directory(&directory, &image);
+        let impact = agent.send_request(json!({"type": "impact"})).await;
+        wait_until("the tail is written", async || {
+            let spool = cbb_client::SalvagedSpool::open(&cbb_platform::Platform::system(), &directory).ok()?;
+            (spool.get_unsealed_tail()?.sequences.last == impact["sequence"]).then_some(())
+        })
+        .await;
+        agent.kill().await;
+        cluster.run(&format!("robot salvage {robot}")).await.assert_success();
+        let restarted = if robot == "losing" { "losing-image" } else { robot };
+        record_with(&cluster, restarted, "", &vec![json!({"type": "drive"}); 5]).await;
+        assert_eq!(count_matches(&cluster, &format!("--robot {robot} --type impact")).await, [1; 2], "{robot}");
+    }
+}
+
+#[tokio::test]
+async fn search_of_a_bundle_names_what_the_bundle_withholds() {
+    let cluster = start_with_robots("", &["far", "near"]).await;
+    for (robot, zone) in [("far", "aisle"), ("near", "dock")] {
+        record_event(&cluster, robot, json!({"type": "arrive", "zone": zone})).await;
+    }
+    close_window(&cluster, Timestamp::now(), &["far", "near"]).await;
+    let start = Timestamp::now();
+    for robot in ["far", "near"] {
+        let events = ["stop", "scan"].map(|event_type| json!({"type": event_type, "payload": "obstacle"}));
+        record_with(&cluster, robot, "", &events).await;
+    }
+    let window = close_window(&cluster, start, &["far", "near"]).await;
+    cluster
+        .run(&format!("export {window} --zone dock --redact-type scan --output incident.cbb"))
+        .await
+        .assert_success();
+    for (conditions, expected_count, expected_reasons) in [
+        ("--zone dock", 2, &[][..]),
+        ("--robot near --type stop --text obstacle", 1, &[]),
+        ("--robot near --text obstacle", 1, &["near redacted"]),
+        ("--robot far", 0, &["far not_in_bundle"]),
+        ("--type stop", 1, &["far not_in_bundle"]),
+    ] {
+        let found = run_search(&cluster, &format!("{OFFLINE} {conditions} --count")).await;
+        assert_eq!(list_search_reasons(&found), expected_reasons, "{conditions}");
+        assert_eq!(found["total_count"], expected_count, "{conditions}");
+    }
+}
+
+#[tokio::test]
+async fn finds_a_zone_that_only_several_polygons_cover_together() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let zones = [("dock", 0, 10), ("dock", 10, 20), ("dock", 21, 30), ("bay", 8, 12), ("ramp", 18, 23)];
+    location::update_map(&cluster, &zones).await;
+    record_with(&cluster, "cart", "", &["bay", "ramp"].map(|zone| json!({"type": "stop", "zone": zone}))).await;
+    assert_eq!(list_field(&run_search(&cluster, "--site plant --zone dock").await["events"], "zone"), ["bay"]);
+}

@@ -1,0 +1,173 @@
+//! A replica's side of a search's coverage: the times at which its index does not show an unbroken run.
+//!
+//! It gives no verdict. The coordinator runs the query's evaluation at these times.
+
+use std::sync::Arc;
+
+use cbb_causality::{ClockPolicy, Interval, Window};
+use cbb_format::{RobotId, SequenceRange, StreamKey, Summary, SummaryFlags};
+use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex, StreamStatus};
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::filter::EventFilter;
+use crate::messages::QuorumRead;
+use crate::scan::{MAX_CONCURRENT_STREAMS, SCAN_DURATION, ScannedRobot, estimate_block_times};
+use crate::service::{Service, ServiceError};
+use crate::window_search::find_proven_range;
+
+/// A replica replies once it has this many times of a stream, since one missing span names the robot.
+const MAX_TIMES_PER_REPLY: usize = 16;
+
+/// Asks for the [`Irregularities`] of each stream of some robots.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindIrregularities {
+    pub(crate) window: Window,
+    pub(crate) clock_error_bound_ns: i64,
+    pub(crate) filter: Arc<EventFilter>,
+    pub(crate) robots: Vec<ScannedRobot>,
+}
+
+/// Where entries of one stream may be missing, in or near the window.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Irregularities {
+    pub(crate) stream: StreamKey,
+    /// `None` if the replica cannot read its index.
+    pub(crate) times: Option<Vec<Interval>>,
+    /// The sequences that a further request must examine.
+    pub(crate) remainder: Option<SequenceRange>,
+}
+
+impl QuorumRead for FindIrregularities {
+    const METHOD: &'static str = "query.find_irregularities";
+    type Reply = Vec<Irregularities>;
+
+    fn list_robots(&self) -> Vec<RobotId> {
+        self.robots.iter().map(|robot| robot.robot).collect()
+    }
+}
+
+impl Service {
+    pub(crate) async fn find_irregularities(&self, request: FindIrregularities) -> Vec<Irregularities> {
+        let (request, deadline, mut searches) = (&request, Instant::now() + SCAN_DURATION, Vec::new());
+        for robot in &request.robots {
+            searches.extend(self.store.list_streams(robot.robot).into_iter().map(|status| async move {
+                let unreadable = Irregularities { stream: status.key, times: None, remainder: None };
+                self.examine_stream(request, robot, status, deadline).await.unwrap_or(unreadable)
+            }));
+        }
+        futures::stream::iter(searches).buffered(MAX_CONCURRENT_STREAMS).collect().await
+    }
+
+    async fn examine_stream(
+        &self,
+        request: &FindIrregularities,
+        robot: &ScannedRobot,
+        status: StreamStatus,
+        deadline: Instant,
+    ) -> Result<Irregularities, ServiceError> {
+        let (stream, window, mut times) = (status.key, request.window, Vec::new());
+        let policy = ClockPolicy::new(request.clock_error_bound_ns, robot.enrolled_at);
+        let mut remainder = match robot.find_remainder(&stream) {
+            Some(remainder) => remainder,
+            None => {
+                let proven_range = find_proven_range(&self.store, &status, window).await?;
+                if let Some(range) = proven_range
+                    && robot.revocations.has_defect(&self.store, &stream, range).await?
+                {
+                    times.push(Interval::UNBOUNDED);
+                }
+                let list = move |index: &StreamIndex<'_>| list_breaks(index, &status, window, &policy);
+                times.extend(self.store.search_stream(&stream, list).await?);
+                proven_range
+            }
+        };
+        while let Some(sequences) = remainder.filter(|_| times.len() < MAX_TIMES_PER_REPLY && Instant::now() < deadline)
+        {
+            let filter = request.filter.clone();
+            let find = move |index: &StreamIndex<'_>| examine_next_block(index, sequences, &filter, window, &policy);
+            let time;
+            (time, remainder) = self.store.search_stream(&stream, find).await?;
+            times.extend(time);
+        }
+        Ok(Irregularities { stream, times: Some(times), remainder })
+    }
+}
+
+fn find_block(index: &StreamIndex<'_>, sequence: u64) -> Result<Option<BlockSummary>, SearchInterrupt> {
+    index.find_first_block(SequenceRange::new(sequence, sequence), |_| true)
+}
+
+/// Returns the times before, between and after the stream's linked ranges that overlap `window`.
+fn list_breaks(
+    index: &StreamIndex<'_>,
+    status: &StreamStatus,
+    window: Window,
+    policy: &ClockPolicy,
+) -> Result<Vec<Interval>, SearchInterrupt> {
+    let estimate_times = |sequence| match find_block(index, sequence)? {
+        Some(block) => estimate_block_times(index, &block, policy),
+        None => Ok([Interval::UNBOUNDED; 2]),
+    };
+    let (mut breaks, mut earliest) = (Vec::new(), i64::MIN);
+    for SequenceRange { first, last } in status.ranges.iter().map(|range| range.sequences) {
+        if first > 0 {
+            breaks.push(Interval::new(earliest, estimate_times(first)?[0].latest));
+        }
+        earliest = estimate_times(last)?[1].earliest;
+    }
+    breaks.push(Interval::new(earliest, i64::MAX));
+    breaks.retain(|interval| !interval.is_empty() && interval.overlaps(window));
+    // A fork before the window and a loss that is declared after it both reach its end.
+    if status.is_forked
+        || status.ranges.len() > 1
+        || index.find_last_block(SequenceRange::ALL, cbb_format::loss::is_declared)?.is_some()
+    {
+        breaks.push(Interval::new(window.to, window.to));
+    }
+    Ok(breaks)
+}
+
+/// Finds the first block of `sequences` with a restart, an overflow or an expiry that can hide a match.
+/// Returns its time unless it has only a clean restart, and the sequences after it.
+fn examine_next_block(
+    index: &StreamIndex<'_>,
+    sequences: SequenceRange,
+    filter: &EventFilter,
+    window: Window,
+    policy: &ClockPolicy,
+) -> Result<(Option<Interval>, Option<SequenceRange>), SearchInterrupt> {
+    let has_loss = |summary: &Summary| {
+        let has_flag = |flag| summary.flags.intersects(flag);
+        has_flag(SummaryFlags::OVERFLOW)
+            || (has_flag(SummaryFlags::EXPIRED) && summary.received_at >= window.from)
+            || (has_flag(SummaryFlags::REDACTED) && filter.needs_payload() && filter.can_match_block(summary))
+    };
+    let has_restart = |it: &Summary| it.flags.intersects(SummaryFlags::BOOT) || it.first.boot != it.last.boot;
+    let Some(block) = index.find_first_block(sequences, |summary| has_loss(summary) || has_restart(summary))? else {
+        return Ok((None, None));
+    };
+    let rest = SequenceRange::new(block.range.sequences.last + 1, u64::MAX).intersect(&sequences);
+    if !has_loss(&block) && has_only_clean_restart(index, &block)? {
+        return Ok((None, rest));
+    }
+    let [first_time, last_time] = estimate_block_times(index, &block, policy)?;
+    Ok((Some(Interval::new(first_time.earliest, last_time.latest)), rest))
+}
+
+/// Returns whether the summaries show that `block` starts exactly one boot, directly after a shutdown.
+fn has_only_clean_restart(index: &StreamIndex<'_>, block: &Summary) -> Result<bool, SearchInterrupt> {
+    let SequenceRange { first, last } = block.range.sequences;
+    let previous = first.checked_sub(1).map(|sequence| find_block(index, sequence)).transpose()?.flatten();
+    let ended_boot = previous.as_ref().map_or(block.first.boot, |previous| previous.last.boot);
+    let has_shutdown = |summary: &Summary| summary.flags.intersects(SummaryFlags::SHUTDOWN);
+    if ended_boot.checked_add(1) != Some(block.last.boot) {
+        Ok(false)
+    } else if block.first.boot == ended_boot {
+        // The shutdown is not that of the new boot if that boot continues.
+        Ok(has_shutdown(block) && find_block(index, last + 1)?.is_some_and(|next| next.first.boot == block.last.boot))
+    } else {
+        Ok(previous.is_some_and(|previous| previous.first.boot == ended_boot && has_shutdown(&previous)))
+    }
+}
