@@ -224,7 +224,7 @@ mod tests {
         slow.extend_to(100);
         let slow_records = (0..10).map(|index| slow.build_record(index * 10, index * 10 + 9));
         let store = open_store_with(slow_records.chain([fast.build_record(300, 399)]).collect()).await;
-        assert!(!store.list_streams(fast.stream.robot)[0].is_forked);
+        assert!(store.list_streams(fast.stream.robot)[0].is_forked);
         for (chain, sequence) in [(&slow, 55), (&fast, 325)] {
             let window = Window { from: chain.get_time(sequence - 1), to: chain.get_time(sequence + 1) };
             let locate =

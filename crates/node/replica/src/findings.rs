@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::{ChainId, Finding, FindingId, FindingKind, PublicKey, Segment, SequenceRange, StreamClass, StreamKey};
+use cbb_format::{
+    ChainId, Finding, FindingId, FindingKind, PublicKey, Segment, SequenceRange, StoredRecord, StreamClass, StreamKey,
+};
 use cbb_storage::{Fork, InsertOutcome};
 use parking_lot::{Mutex, RwLock};
 
@@ -32,12 +34,10 @@ impl Reporter {
     }
 }
 
-/// Returns the chain id followed by the final seals of both branches.
-fn encode_fork_evidence(fork: &Fork) -> Bytes {
-    let mut evidence = fork.held.get_summary().stream.chain.0.to_vec();
-    for segment in
-        [&fork.held, &fork.inserted].into_iter().filter_map(|record| Segment::parse(record.segment.clone()).ok())
-    {
+/// Returns the chain id followed by the final seals of both `records`.
+fn encode_seal_evidence(records: [&StoredRecord; 2]) -> Bytes {
+    let mut evidence = records[0].get_summary().stream.chain.0.to_vec();
+    for segment in records.into_iter().filter_map(|record| Segment::parse(record.segment.clone()).ok()) {
         segment.seals.last().inspect(|seal| seal.write(&mut evidence));
     }
     evidence.into()
@@ -106,6 +106,23 @@ impl Context {
         }
     }
 
+    /// Reports that the clocks of `later` do not follow those of `earlier`, which it continues.
+    pub async fn report_reordering(&self, [earlier, later]: &[StoredRecord; 2]) {
+        let (stream, sequence) = (later.get_summary().stream, later.get_summary().range.sequences.first);
+        if stream.class == StreamClass::Unsealed {
+            return;
+        }
+        let detail =
+            format!("boot, hlc or monotonic_time is out of order at sequence {sequence}; the entries are saved");
+        let sequences = Some(SequenceRange::new(sequence, sequence));
+        let finding = Finding {
+            blames_robot: stream.class == StreamClass::Sealed,
+            evidence: encode_seal_evidence([earlier, later]),
+            ..self.create_chain_finding(FindingKind::InvalidSegment, stream, sequences, detail)
+        };
+        self.report_finding(finding).await;
+    }
+
     /// Reports `fork`. The control state merges the reports about one chain into one finding.
     pub async fn report_fork(&self, fork: &Fork) {
         let (stream, sequence) = (fork.inserted.get_summary().stream, fork.sequence);
@@ -120,7 +137,7 @@ impl Context {
             // A revoked key may be in someone else's hands.
             blames_robot: stream.class == StreamClass::Sealed && fork.is_signed(),
             discriminator: Finding::REVISABLE,
-            evidence: encode_fork_evidence(fork),
+            evidence: encode_seal_evidence([&fork.held, &fork.inserted]),
             ..self.create_chain_finding(FindingKind::Fork, stream, Some(SequenceRange::new(sequence, sequence)), detail)
         };
         // A finding of release 0.1.0 has another id.

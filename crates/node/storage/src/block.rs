@@ -5,6 +5,7 @@ use bytes::{Bytes, BytesMut};
 use cbb_format::{FormatError, RecordMetadata, Segment, StoredRecord, Summary, SummaryFlags};
 use smallvec::{SmallVec, smallvec};
 
+use crate::range_clocks::can_precede;
 use crate::ranges::Layer;
 
 /// With a seal every 100 ms, a block spans at most about three seconds.
@@ -60,6 +61,8 @@ impl Block {
             && (self.summary.stream, self.layer) == (next.summary.stream, next.layer)
             // A query tells a clean restart from an unclean one by the summaries on its two sides.
             && self.summary.last.boot == next.summary.first.boot
+            // A reordering is detected between blocks.
+            && can_precede(&self.summary.last, &next.summary.first)
             && ![self, next].iter().any(|block| block.summary.flags.intersects(SummaryFlags::EXPIRED))
             && self.records.len() + next.records.len() <= MAX_BLOCK_RECORDS
             && self.length + next.length <= MAX_BLOCK_BYTES

@@ -13,6 +13,7 @@ use cbb_platform::WorkClass;
 
 use crate::StoreError;
 use crate::index::{Entry, Search};
+use crate::range_clocks::find_disjoint_fork;
 use crate::ranges::{Branch, StreamRanges};
 use crate::reader::Reader;
 use crate::streams::{Stream, StreamSlot};
@@ -23,6 +24,7 @@ use crate::write_queue::{Priority, QueuedRecord, Tickets};
 pub struct Fork {
     /// The lowest sequence number at which the two records differ. Each contains that entry, or
     /// names it as the predecessor of its first. If one is a tombstone, it is their first common entry.
+    /// If a hole separates them, it is the first entry of the lower record, whose clocks are later than the other's.
     pub sequence: u64,
     pub held: StoredRecord,
     pub inserted: StoredRecord,
@@ -397,5 +399,5 @@ pub(crate) async fn find_fork(reader: &Reader, stream: &StreamKey) -> Result<Opt
             }
         }
     }
-    Ok(None)
+    find_disjoint_fork(reader, stream).await
 }

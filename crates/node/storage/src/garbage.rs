@@ -164,6 +164,7 @@ pub(crate) async fn run_monitor(tables: Arc<Tables>) {
             .platform
             .run_blocking(cbb_platform::WorkClass::Disk, move || disk.update_available_bytes())
             .await;
+        tables.load_range_clocks().await;
         let has_unlisted_log = {
             let catalog = tables.streams.get_catalog();
             let is_listed = |id: &FileId| catalog.manifest.open_logs.get(id) == Some(&true);

@@ -18,25 +18,9 @@ pub struct ProvenRange {
 }
 
 impl StreamIndex<'_> {
-    /// Returns whether the stream has several branches, or a hole across which the boot or the `hlc` decreases.
-    /// Such a hole separates two branches of a fork that have no sequence number in common yet.
+    /// As [`StreamStatus::is_forked`](crate::StreamStatus::is_forked), at the moment of this index.
     pub fn has_branches(&self) -> Result<bool, SearchInterrupt> {
-        let snapshot = self.0.snapshot;
-        if snapshot.branches.len() > 1 {
-            return Ok(true);
-        }
-        let search = self.0.without_extents();
-        let find_block = |sequence, order| search.find(SequenceRange::new(sequence, sequence), order, |_| true);
-        for pair in snapshot.linked_ranges.windows(2) {
-            let before = find_block(pair[0].1.last, Order::Descending)?;
-            if let Some((before, after)) = before.zip(find_block(pair[1].1.first, Order::Ascending)?) {
-                let (before, after) = (before.get_summary().last, after.get_summary().first);
-                if after.boot < before.boot || after.hlc < before.hlc {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
+        Ok(self.0.snapshot.is_forked)
     }
 
     /// Returns the range of each branch that can hold entries between `from` and `to`.

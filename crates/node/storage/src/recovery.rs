@@ -33,6 +33,7 @@ pub(crate) async fn recover(tables: &Arc<Tables>) -> Result<Vec<FileId>, StoreEr
     let mut keys = BTreeSet::from_iter(streams.map_all(|stream| Some(stream.key)));
     keys.extend(streams.get_catalog().manifest.streams.keys());
     keys.iter().for_each(|key| streams.reload_ranges(key));
+    tables.load_range_clocks().await;
     // This records the format version and any repair. A full disk must not prevent reading.
     match CatalogUpdate::begin(tables).await.commit().await {
         Ok(()) | Err(StoreError::DiskFull { .. }) => Ok(logs),

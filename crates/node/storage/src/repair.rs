@@ -152,6 +152,7 @@ impl<'a> Repair<'a> {
                 catalog: catalog.clone(),
                 recent: Vec::new(),
                 branches: Default::default(),
+                is_forked: false,
                 linked_ranges: Vec::new(),
             };
             let mut search = Search::new(self.disk, &snapshot, true);

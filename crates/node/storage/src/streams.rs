@@ -10,9 +10,10 @@ use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 
 use crate::block::Block;
-use crate::catalog::{Catalog, Manifest};
+use crate::catalog::Catalog;
 use crate::directory::FileId;
 use crate::index::{Entry, Node, Snapshot};
+use crate::range_clocks::RangeClocks;
 use crate::ranges::{Branch, Layer, StreamRanges};
 
 const PARTITION_COUNT: usize = 64;
@@ -23,7 +24,8 @@ pub struct StreamStatus {
     pub key: StreamKey,
     /// Coalesced and in ascending order. The ranges of a fork's branches may overlap.
     pub ranges: Vec<ChainRange>,
-    /// Whether the stream holds records that contradict each other.
+    /// Whether the records must not be taken for one chain: they are on several branches, or their clocks are not
+    /// known to ascend across a hole. [`Store::find_fork`](crate::Store::find_fork) returns the proof, if there is one.
     pub is_forked: bool,
 }
 
@@ -32,6 +34,7 @@ pub(crate) struct Stream {
     /// The ranges of `durable` and `pending`, against which a new record is checked.
     pub accepted: StreamRanges,
     pub durable: StreamRanges,
+    pub clocks: RangeClocks,
     pending: SmallVec<[(Branch, ChainRange); 1]>,
     /// The durable blocks that are in no index, and the log of each.
     recent: Vec<(FileId, Node)>,
@@ -71,12 +74,13 @@ impl Stream {
         }
         self.tails[tail_index] = Some((sequences.last, summary.last.hlc));
         (self.durable).insert(Layer::original(layer.branch), summary.range);
+        self.clocks.add_block(&self.durable, layer.branch, summary);
     }
 
-    /// Recomputes the ranges from `manifest` and from what is in memory. Returns whether the durable ones changed.
-    fn reload_ranges(&mut self, manifest: &Manifest) -> bool {
+    /// Recomputes the ranges from `catalog` and from what is in memory. Returns whether the durable ones changed.
+    fn reload_ranges(&mut self, catalog: &Catalog) -> bool {
         let mut durable = StreamRanges::default();
-        let indexed = (manifest.streams.get(&self.key).into_iter()).flat_map(StreamRanges::iter);
+        let indexed = (catalog.manifest.streams.get(&self.key).into_iter()).flat_map(StreamRanges::iter);
         let recent = (self.recent.iter()).filter_map(|(_, node)| Some((node.get_layer()?, &node.get_summary().range)));
         for (layer, range) in indexed.chain(recent) {
             durable.insert(Layer::original(layer.branch), *range);
@@ -85,15 +89,25 @@ impl Stream {
         for (branch, range) in &self.pending {
             self.accepted.insert(Layer::original(*branch), *range);
         }
+        self.clocks.retain_ends(&durable);
+        // The roots of a single range have the clocks of its ends, so that a new hole needs no read.
+        if let [(layer, _)] = Vec::from_iter(durable.iter().take(2))[..] {
+            for roots in catalog.roots.values() {
+                if let Ok(index) = roots.binary_search_by_key(&self.key, |root| root.summary.stream) {
+                    self.clocks.insert_ends(&durable, layer.branch, &roots[index].summary);
+                }
+            }
+        }
         std::mem::replace(&mut self.durable, durable) != self.durable
     }
 
+    /// As [`StreamStatus::is_forked`].
+    pub fn is_forked(&self) -> bool {
+        self.durable.get_layers().len() > 1 || !self.clocks.is_ascending(&self.durable)
+    }
+
     pub fn get_status(&self) -> StreamStatus {
-        StreamStatus {
-            key: self.key,
-            ranges: self.durable.list_coalesced(),
-            is_forked: self.durable.get_layers().len() > 1,
-        }
+        StreamStatus { key: self.key, ranges: self.durable.list_coalesced(), is_forked: self.is_forked() }
     }
 }
 
@@ -134,6 +148,7 @@ impl Partition {
                 key: *key,
                 accepted: StreamRanges::default(),
                 durable: StreamRanges::default(),
+                clocks: RangeClocks::default(),
                 pending: SmallVec::new(),
                 recent: Vec::new(),
                 version: 0,
@@ -162,7 +177,7 @@ impl Partition {
 
     fn reload_ranges(&mut self, key: &StreamKey) {
         let index = self.get_or_create_index(key);
-        if self.streams[index as usize].reload_ranges(&self.catalog.manifest) {
+        if self.streams[index as usize].reload_ranges(&self.catalog) {
             self.note_change(index);
         }
     }
@@ -227,6 +242,7 @@ impl Streams {
             catalog: partition.catalog.clone(),
             recent: recent.map(|(_, node)| node.clone()).collect(),
             branches: layers.map(|(layer, _)| layer.branch).collect(),
+            is_forked: stream.is_some_and(Stream::is_forked),
             linked_ranges: fragmented
                 .flat_map(|ranges| ranges.iter())
                 .map(|(layer, range)| (layer.branch, range.sequences))
@@ -269,6 +285,21 @@ impl Streams {
         ranges.iter().for_each(|range| stream.confirm(layer.branch, range));
         stream.add_range(1, layer, &mut entry.summary);
         partition.push_node(index, entry.location.file, Node::Stored(Arc::new([entry]), 0));
+    }
+
+    /// Notes the clocks of those `nodes` of `key` that end a range.
+    pub fn add_range_clocks(&self, key: &StreamKey, nodes: &[Node]) {
+        let mut partition = self.partitions[get_partition_index(key.robot)].lock();
+        let index = partition.get_or_create_index(key);
+        let stream = &mut partition.streams[index as usize];
+        let was_forked = stream.is_forked();
+        for node in nodes {
+            let layer = node.get_layer().expect("a block has a layer");
+            stream.clocks.insert_ends(&stream.durable, layer.branch, node.get_summary());
+        }
+        if stream.is_forked() != was_forked {
+            partition.note_change(index);
+        }
     }
 
     /// Returns the blocks of the unindexed `log`.

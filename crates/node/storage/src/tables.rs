@@ -171,9 +171,10 @@ impl<'a> CatalogUpdate<'a> {
                 disk.directory.remove_file(*id, FileKind::Data);
             }
         };
-        let disk = &self.tables.disk;
+        let tables = self.tables;
         drop(self);
-        disk.run_read(remove_files).await;
+        tables.load_range_clocks().await;
+        tables.disk.run_read(remove_files).await;
         Ok(())
     }
 

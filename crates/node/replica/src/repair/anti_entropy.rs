@@ -107,7 +107,7 @@ impl Context {
         inventories
     }
 
-    /// Reports the forks and new chains whose report was lost to a crash after the write.
+    /// Reports reorderings, and the forks and new chains that no insert has reported.
     async fn report_stored_streams(&self, state: &ControlState, shards: &[&Arc<Shard>]) {
         let robots = shards.iter().flat_map(|shard| list_robots(state, shard));
         let streams: Vec<_> = robots.flat_map(|robot| self.store.list_streams(robot)).collect();
@@ -118,6 +118,9 @@ impl Context {
                 && let Ok(Some(fork)) = self.store.find_fork(&stream.key).await
             {
                 self.report_fork(&fork).await;
+            }
+            if let Ok(Some(records)) = self.store.find_reordering(&stream.key).await {
+                self.report_reordering(&records).await;
             }
         }
     }

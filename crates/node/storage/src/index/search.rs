@@ -80,6 +80,8 @@ pub(crate) struct Snapshot {
     pub recent: Vec<Node>,
     /// The branches that hold a record.
     pub branches: smallvec::SmallVec<[u32; 2]>,
+    /// As [`StreamStatus::is_forked`](crate::StreamStatus::is_forked).
+    pub is_forked: bool,
     /// The hash-linked ranges of each branch, if there are several ranges.
     pub linked_ranges: Vec<(u32, SequenceRange)>,
 }

@@ -215,3 +215,45 @@ async fn records_that_threads_insert_at_once_are_stored_once_and_readable_during
     assert_eq!((stats.inserted_records, stats.duplicate_records, stats.pending_bytes), (800, 2400, 0));
     assert_complete(&store, &chains).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn fork_whose_branches_share_no_sequence_is_found_also_after_a_restart() {
+    let mut slow = TestChain::generate(1, 40);
+    let mut fast = slow.fork_at(30);
+    fast.extend_to(400);
+    slow.time = fast.time;
+    slow.extend_to(100);
+    for (lower, expected) in [(&slow, Some(40)), (&fast, None)] {
+        for restart_index in 0..=11 {
+            let disk = MemoryFileSystem::default();
+            let mut store = open_store(&disk).await;
+            let mut records = Vec::from_iter((0..10).map(|index| lower.build_record(index * 10, index * 10 + 9)));
+            records.insert(restart_index % 2 * 10, fast.build_record(300, 399));
+            for (index, record) in records.into_iter().enumerate() {
+                insert_one(&store, record, PRIORITIES[index % 2]).await;
+                if index == restart_index {
+                    store.close().await;
+                    store = open_store(&disk).await;
+                }
+            }
+            assert_eq!(store.list_streams(fast.stream.robot)[0].is_forked, expected.is_some());
+            assert_eq!(store.find_fork(&fast.stream).await.unwrap().map(|fork| fork.sequence), expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reordering_between_two_records_is_found_in_either_order_of_arrival() {
+    for (is_reordered, priority) in [false, true].into_iter().flat_map(|it| PRIORITIES.map(|priority| (it, priority))) {
+        let mut chain = TestChain::generate(1, 10);
+        chain.time = if is_reordered { chain.get_time(2) } else { chain.time };
+        chain.extend_to(20);
+        let records = chain.build_records(10);
+        for batch in [records.clone(), records.iter().rev().cloned().collect()] {
+            let store = open_store(&MemoryFileSystem::default()).await;
+            store.insert(batch, priority).await.unwrap();
+            let actual = store.find_reordering(&chain.stream).await.unwrap().map(Vec::from);
+            assert!(actual == is_reordered.then(|| records.clone()));
+        }
+    }
+}
