@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::investigation::record_event;
-use crate::robot_session::list_events;
+use crate::robot_session::{RunningAgent, list_events};
 
 #[tokio::test]
 async fn path_search_is_incomplete_across_expired_entries() {
@@ -29,11 +29,18 @@ async fn archive_outage_gives_no_pending_citation_and_no_silently_shorter_search
     let cluster = start_with_robots(&settings, &["cart", "door"]).await;
     let causes = record_with(&cluster, "door", "", &vec![json!({"type": "open"}); 20_000]).await;
     wait_until_logged(&cluster, &close_window(&cluster, Timestamp::now(), &["door"]).await).await;
+    // The anchor that dates the cart's first matches is archived.
+    let mut cart = RunningAgent::start(&cluster, "cart", "");
+    cart.save_event(json!({"type": "start"})).await;
+    crate::investigation::wait_for_event_age(&cluster, "--type start", 3).await;
     archive_everything(&cluster).await;
     let start = Timestamp::now();
     let events =
         Vec::from_iter(causes.iter().step_by(200).map(|it| json!({"type": "stop", "citations": [it["token"]]})));
-    record_with(&cluster, "cart", "", &events).await;
+    for event in &events {
+        cart.send_request(event).await;
+    }
+    cart.finish().await;
     crate::robot_session::enroll_robot(&cluster, "lift").await;
     record_with(&cluster, "lift", "", &events).await;
     let window = close_window(&cluster, start, &["cart", "lift"]).await;
@@ -42,9 +49,6 @@ async fn archive_outage_gives_no_pending_citation_and_no_silently_shorter_search
             find_files(&cluster, "/objects/").iter().for_each(|(_, path)| std::fs::write(path, "").unwrap());
             restart_nodes(&cluster, |_| ()).await;
         }
-        let answer = run_query(&cluster, &format!("{window} --robot lift")).await;
-        let statuses = Vec::from_iter(list_events(&answer).into_iter().map(|event| &event["citations"][0]["status"]));
-        assert_eq!(statuses, vec![expected_status; events.len()]);
         for robot in ["cart", "lift"] {
             let search = format!("search {window} --robot {robot} --type stop --limit 1000 --format json");
             let found = cluster.run(&search).await.parse_json();
@@ -53,5 +57,8 @@ async fn archive_outage_gives_no_pending_citation_and_no_silently_shorter_search
             assert!(is_whole || is_incomplete, "{robot}: {found}");
             assert!(!is_incomplete || (robot == "cart" && !is_readable), "{robot}: {}", found["possibly_incomplete"]);
         }
+        let answer = run_query(&cluster, &format!("{window} --robot lift")).await;
+        let statuses = Vec::from_iter(list_events(&answer).into_iter().map(|event| &event["citations"][0]["status"]));
+        assert_eq!(statuses, vec![expected_status; events.len()]);
     }
 }

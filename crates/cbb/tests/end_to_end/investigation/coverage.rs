@@ -118,12 +118,13 @@ async fn lists_each_finding_once_and_says_that_their_limit_is_reached() {
 async fn looks_up_the_citations_of_undated_entries_that_all_context_adds() {
     let cluster = start_with_robots("[query]\nmemory_mib = 16", &["cart", "dispatcher", "forklift"]).await;
     cluster.run("site update plant --clock-error-bound-ms 1").await.assert_success();
-    let order = record_with(&cluster, "dispatcher", "", &vec![json!({"type": "order"}); 5000]).await.remove(0);
+    let orders = record_with(&cluster, "dispatcher", "", &vec![json!({"type": "order"}); 5000]).await;
     for _ in 0..3 {
         close_window(&cluster, Timestamp::now(), &["dispatcher"]).await;
     }
-    let scan = json!({"type": "scan", "citations": [order["token"]]});
-    let events = [vec![json!({"type": "idle", "payload": "x".repeat(200)}); 20_000], vec![scan; 20_000]].concat();
+    let scans =
+        Vec::from_iter((0..20_000).map(|index| json!({"type": "scan", "citations": [orders[index / 4]["token"]]})));
+    let events = [vec![json!({"type": "idle", "payload": "x".repeat(200)}); 20_000], scans].concat();
     let messages = record_with(&cluster, "forklift", "--offline", &[&events, &events[..20_000]].concat()).await;
     remove_clock_file(&cluster, "forklift");
     close_window(&cluster, Timestamp::now(), &["cart"]).await;

@@ -4,10 +4,10 @@ use cbb_fleet_simulator::NodeFaults;
 use serde_json::json;
 
 use super::*;
-use crate::robot_session::{run_query, select_since};
+use crate::http::{create_http_client, get_loopback_address, read_administrator_token};
 
 #[tokio::test]
-async fn client_fails_over_from_a_node_that_cannot_save_what_it_lists() {
+async fn node_that_cannot_save_what_it_lists_marks_its_response_as_degraded() {
     let cluster = start_with_robots("fault_injection_file = 'faults.json'", &["cart"]).await;
     let leader = crate::monitoring::find_leader_index(&cluster).await;
     let [faulty, follower] = [1, 2].map(|offset| (leader + offset) % 3);
@@ -17,20 +17,18 @@ async fn client_fails_over_from_a_node_that_cannot_save_what_it_lists() {
         faults.write_file(&cluster.nodes.get_node_config_path(index).with_file_name("faults.json")).unwrap();
     }
     let start = Timestamp::now();
-    let path = cluster.nodes.get_client_config_path();
-    let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
-    config["endpoints"].as_array_mut().unwrap().rotate_left(faulty);
-    std::fs::write(path, config.to_string()).unwrap();
-    config["endpoints"].as_array_mut().unwrap().truncate(1);
-    std::fs::write(cluster.get_path("cluster/faulty.toml"), config.to_string()).unwrap();
-    let has_unsaved_event = async |options: &str| {
-        let answer = run_query(&cluster, &format!("{} {options}", select_since(start))).await;
-        answer["events"].as_array().unwrap().iter().any(|event| event["saved"] == false)
-    };
-    crate::harness::wait_until("the faulty node cannot confirm an event", async || {
+    let url = format!("http://{}/v1/query", get_loopback_address(&cluster, faulty));
+    let headers = crate::harness::wait_until("the faulty node lists an event that it cannot save", async || {
         record_event(&cluster, "cart", json!({"type": "brake"})).await;
-        has_unsaved_event("--config cluster/faulty.toml").await.then_some(())
+        let body = json!({"selection": {"site": "plant", "from": start, "to": Timestamp::now()}});
+        let request = create_http_client().post(&url).bearer_auth(read_administrator_token(&cluster));
+        let response = request.header("content-type", "application/json").body(body.to_string()).send().await.unwrap();
+        let headers = response.headers().clone();
+        let answer: Value = serde_json::from_str(&response.text().await.unwrap()).unwrap();
+        let is_confirmed = answer["registry_confirmed"] == true && answer["fork_absence_confirmed"] == true;
+        let has_unsaved_event = answer["events"].as_array()?.iter().any(|event| event["saved"] == false);
+        (is_confirmed && has_unsaved_event).then_some(headers)
     })
     .await;
-    assert!(!has_unsaved_event("").await);
+    assert_eq!(headers.get("cbb-degraded").map(|value| value.to_str().unwrap()), Some("replicas"));
 }
