@@ -139,6 +139,12 @@ async fn refuses_invalid_id_tokens_and_follows_key_rotation() {
         ("exp", Value::Null, 401),
         ("nbf", claims["exp"].clone(), 401),
         ("aud", json!("other-client"), 401),
+        ("aud", json!(["other-client", "cbb"]), 401),
+        ("aud", json!(["cbb"]), 200),
+        ("azp", json!("other-client"), 401),
+        ("azp", json!("cbb"), 200),
+        ("iat", claims["exp"].clone(), 401),
+        ("iat", json!(1_000_000), 200),
         ("iss", json!("https://example.com"), 401),
         ("email_verified", json!(false), 401),
         ("groups", json!(["staff"]), 403),
@@ -148,6 +154,8 @@ async fn refuses_invalid_id_tokens_and_follows_key_rotation() {
         let (status, body) = call(&first_key.sign_token("RS256", &changed_claims)).await;
         assert_eq!(status, expected_status, "{changed_claims}: {body}");
     }
+    let denials = cluster.run("audit --action access.denied --format json").await.parse_json();
+    assert_eq!(list_field(&denials["entries"], "user"), ["oidc:alice@example.com"]);
     let second_key = ProviderKey::generate("second");
     let impostor_token = ProviderKey::generate("first").sign_token("RS256", &claims);
     for token in [

@@ -98,6 +98,33 @@ async fn node_that_reaches_no_voter_learns_of_a_revocation_from_another_node_and
     wait_until("the node refuses the token", async || is_refused().await.then_some(())).await;
     cluster.nodes.pause_node(3).unwrap();
     assert!(is_refused().await);
+    restart_first_node(&cluster).await;
+    assert!(is_refused().await, "the restart lost the revocation");
+}
+
+async fn restart_first_node(cluster: &TestCluster) {
+    cluster.nodes.kill_node(0).await.unwrap();
+    cluster.nodes.start_node(0).await.unwrap();
+    let address = get_loopback_address(cluster, 0);
+    wait_until("the node serves its routes", async || {
+        TcpStream::connect(address).await.ok()?;
+        (send_request(address, Method::GET, "/v1/caller", "", "").await.0 == 401).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn restart_does_not_reset_the_isolation_of_a_node() {
+    let cluster = TestCluster::start_with(3, "http.limits = { isolation_s = 8 }").await;
+    let (token, _) = create_token(&cluster, 0).await;
+    let call_node =
+        async || send_request(get_loopback_address(&cluster, 0), Method::GET, "/v1/caller", &token, "").await;
+    (1..3).for_each(|index| cluster.nodes.pause_node(index).unwrap());
+    wait_until("the limit applies", async || call_node().await.1.contains("isolation_s=8").then_some(())).await;
+    restart_first_node(&cluster).await;
+    assert_eq!(call_node().await.0, 503);
+    (1..3).for_each(|index| cluster.nodes.resume_node(index).unwrap());
+    wait_until("the node accepts tokens again", async || (call_node().await.0 == 200).then_some(())).await;
 }
 
 #[tokio::test]

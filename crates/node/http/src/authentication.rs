@@ -10,9 +10,12 @@ use axum::middleware::Next;
 use axum::response::Response;
 use cbb_api::ErrorCode;
 use cbb_api::access::Role;
+use cbb_api::nodes::JOIN_PATH;
+use cbb_api::robots::ENROLLMENT_PATH;
 use cbb_api::window::format_time;
-use cbb_control_state::{AccessToken, Grant};
-use cbb_server::credentials::{TokenSecret, verify_node_credential};
+use cbb_control_state::{AccessToken, ControlState, Grant};
+use cbb_format::PublicKey;
+use cbb_server::credentials::{TokenSecret, format_token_id, verify_node_credential};
 use cbb_server::revocations::Credential;
 
 use crate::{AppState, HttpError, Principal};
@@ -62,37 +65,50 @@ async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToke
     }
     check_revocation(state, Credential::Token(token.digest)).await?;
     if state.node.get_wall_time() >= token.expires_at {
-        return Err(build_refusal(format!("the token expired at {}", format_time(token.expires_at))));
+        let message = format!("the token expired at {}", format_time(token.expires_at));
+        return Err(match state.node.get_confirmed_time() {
+            Some(_) => build_refusal(message),
+            None => HttpError::unavailable(format!("{message} by this node's clock, which no other node confirms")),
+        });
     }
     Ok(token)
 }
 
-async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Principal, HttpError> {
+/// A caller whose credential is authentic, and the refusal if it grants nothing on the requested route.
+pub(crate) type Identification = (Principal, Option<HttpError>);
+
+async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Identification, HttpError> {
     let credential = get_credential(headers)?;
+    state.node.wait_for_first_confirmation().await;
     let node = &state.node;
     if let Some(signer) = verify_node_credential(&node.control.get_state(), credential, node.get_wall_time()) {
         let credential = Credential::NodeKey(signer.id, signer.key.public_key);
         check_revocation(state, credential).await?;
-        return Ok(Principal {
+        let principal = Principal {
             name: format!("node:{}", signer.name),
             credential: Some(credential),
             role: Role::Administrator,
             sites: Default::default(),
-        });
+        };
+        return Ok((principal, None));
     }
     if let Some(oidc) = state.oidc.as_ref().filter(|_| credential.contains('.')) {
-        return oidc.verify_id_token(credential).await;
+        return oidc.verify_id_token(credential, node.get_wall_time()).await;
     }
     let token = find_token(state, credential).await?;
-    match &token.grant {
-        Grant::Api { role, sites } => Ok(Principal {
-            name: token.name.clone(),
-            role: *role,
-            sites: sites.clone(),
-            credential: Some(Credential::Token(token.digest)),
-        }),
-        _ => Err(build_refusal("a join or enrolment token is not an API token")),
-    }
+    let is_api_token = matches!(token.grant, Grant::Api { .. });
+    Ok((
+        build_principal(&token),
+        (!is_api_token).then(|| build_refusal("a join or enrolment token is not an API token")),
+    ))
+}
+
+fn build_principal(token: &AccessToken) -> Principal {
+    let (name, role, sites) = match &token.grant {
+        Grant::Api { role, sites } => (token.name.clone(), *role, sites.clone()),
+        _ => (format!("token:{}", format_token_id(&token.digest)), Role::Monitor, Default::default()),
+    };
+    Principal { name, role, sites, credential: Some(Credential::Token(token.digest)) }
 }
 
 fn check_rate(state: &AppState, name: &String) -> Result<(), HttpError> {
@@ -111,33 +127,47 @@ pub(crate) async fn authenticate_request(
     mut request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    let principal = identify_caller(&state, request.headers()).await.map_err(|mut error| {
+    let (principal, refusal) = identify_caller(&state, request.headers()).await.map_err(|mut error| {
         let oidc = state.oidc.as_ref().filter(|_| error.0.code == ErrorCode::Unauthenticated);
         error.0.login = oidc.map(|oidc| Box::new(oidc.get_login_settings()));
         error
     })?;
     check_rate(&state, &principal.name)?;
     let route = format!("{} {}", request.method(), request.uri().path());
+    if let Some(refusal) = refusal {
+        state.record_denial(&principal, &route).await?;
+        return Err(refusal);
+    }
     request.extensions_mut().insert(principal.clone());
     let response = next.run(request).await;
     if response.status() == StatusCode::FORBIDDEN {
-        state.record_audit(&principal, "access.denied", None, &serde_json::json!({ "route": route })).await?;
+        state.record_denial(&principal, &route).await?;
     }
     Ok(response)
 }
 
-/// A valid join or enrolment token. The control state decides whether it is already used.
+/// A valid join or enrolment token, on the route for its kind. The control state decides whether it is already used.
 pub(crate) struct OneUseToken(pub(crate) Arc<AccessToken>);
 
 impl OneUseToken {
     /// Returns the caller as the audit log names it.
     pub(crate) fn to_principal(&self) -> Principal {
-        Principal {
-            name: format!("token:{}", cbb_server::credentials::format_token_id(&self.0.digest)),
-            role: Role::Monitor,
-            credential: Some(Credential::Token(self.0.digest)),
-            sites: Default::default(),
-        }
+        build_principal(&self.0)
+    }
+
+    /// Returns the key on which `registry` shows the token as spent.
+    pub(crate) fn find_spending_key(&self, registry: &ControlState) -> Option<PublicKey> {
+        registry.access.tokens.get(&self.0.digest)?.used_by
+    }
+
+    /// Audits and refuses a `POST` to `path` that does not repeat the act on which the token was spent.
+    pub(crate) async fn refuse_reuse<T>(&self, state: &AppState, path: &str) -> Result<T, HttpError> {
+        state.record_denial(&self.to_principal(), &format!("POST {path}")).await?;
+        let message = format!(
+            "the one-use token for {:?} is already used, with another key or other parameters; create a new one",
+            self.0.name
+        );
+        Err(HttpError::new(ErrorCode::Conflict, message))
     }
 }
 
@@ -145,8 +175,16 @@ impl FromRequestParts<AppState> for OneUseToken {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, state: &AppState) -> Result<Self, HttpError> {
-        let token = Self(find_token(state, get_credential(&parts.headers)?).await?);
+        let credential = get_credential(&parts.headers)?;
+        state.node.wait_for_first_confirmation().await;
+        let token = Self(find_token(state, credential).await?);
         check_rate(state, &token.to_principal().name)?;
-        Ok(token)
+        let expected_kind = match (parts.uri.path(), &token.0.grant) {
+            (JOIN_PATH, Grant::JoinNode) | (ENROLLMENT_PATH, Grant::EnrollRobot { .. }) => return Ok(token),
+            (JOIN_PATH, _) => "a join",
+            _ => "an enrolment",
+        };
+        state.record_denial(&token.to_principal(), &format!("{} {}", parts.method, parts.uri.path())).await?;
+        Err(HttpError::new(ErrorCode::Forbidden, format!("the token is not {expected_kind} token")))
     }
 }

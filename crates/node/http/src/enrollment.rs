@@ -6,9 +6,11 @@ use axum::extract::State;
 use cbb_api::ErrorCode;
 use cbb_api::access::{Permission, RobotPlacement};
 use cbb_api::robots::{
-    EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, MAX_ROBOTS_PER_REQUEST, NewRobot, RobotKeys,
+    ENROLLMENT_PATH, EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, MAX_ROBOTS_PER_REQUEST, NewRobot,
+    RobotKeys,
 };
 use cbb_control_state::{AccessCommand, Command, CommandError, ControlState, DEFAULT_ROBOT_LOAD, Enrollment, Grant};
+use cbb_format::PublicKey;
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -75,8 +77,7 @@ pub(crate) fn check_placement<'a>(
     Err(HttpError::new(ErrorCode::Conflict, format!("robot {name:?} {cause}")))
 }
 
-fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, now: i64) -> Result<Command, HttpError> {
-    let RobotKeys { public_key, chain } = robot.keys;
+fn check_not_revoked(state: &ControlState, public_key: PublicKey) -> Result<(), HttpError> {
     let owner = state.robots.get_by_public_key(&public_key);
     if owner.and_then(|owner| owner.get_key(public_key.get_id())).is_some_and(|key| key.revocation.is_some()) {
         return Err(HttpError::new(
@@ -84,7 +85,13 @@ fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, n
             format!("key {} is revoked; enroll into a new directory, with --replace", public_key.get_id()),
         ));
     }
-    let is_repeated = owner.is_some_and(|owner| owner.name == robot.name);
+    Ok(())
+}
+
+fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, now: i64) -> Result<Command, HttpError> {
+    let RobotKeys { public_key, chain } = robot.keys;
+    check_not_revoked(state, public_key)?;
+    let is_repeated = state.robots.get_by_public_key(&public_key).is_some_and(|owner| owner.name == robot.name);
     if !is_repeated && let Some(existing) = check_placement(state, &robot.name, &robot.site, replace)? {
         let (robot, time) = (existing.id, now);
         let revocations = existing.keys.iter().filter(|key| key.revocation.is_none()).map(|key| {
@@ -120,7 +127,7 @@ async fn enroll_robots(
 ) -> Result<Json<EnrolledRobots>, HttpError> {
     authorize_placements(&principal, request.robots.iter().map(|robot| (&*robot.name, &*robot.site)))?;
     let registry = state.get_confirmed_state().await?;
-    let now = state.node.get_wall_time();
+    let now = state.get_confirmed_time().await?;
     let commands = request.robots.iter().map(|robot| build_enroll_command(&registry, robot, request.replace, now));
     let commands = commands.collect::<Result<Vec<_>, _>>()?;
     for (robots, commands) in request.robots.chunks(ROBOTS_PER_COMMAND).zip(commands.chunks(ROBOTS_PER_COMMAND)) {
@@ -163,9 +170,25 @@ async fn enroll_with_token(
     let robot = NewRobot { name, site, keys, in_service_from_ns: None, events_per_second: None };
     let registry = state.get_confirmed_state().await?;
     let use_token = Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key: keys.public_key });
-    // A spent token is reported as such, rather than as a name that is taken.
-    ControlState::clone(&registry).apply(use_token.clone())?;
-    let enroll = build_enroll_command(&registry, &robot, replace, state.node.get_wall_time())?;
+    // Public keys are in every bundle, so naming a registered one proves nothing and must change nothing.
+    let owner = registry.robots.get_by_public_key(&keys.public_key);
+    let is_repeated =
+        owner.is_some_and(|owner| owner.name == robot.name && owner.chains.iter().any(|it| it.id == keys.chain));
+    match token.find_spending_key(&registry) {
+        Some(key) if key == keys.public_key && is_repeated => {
+            check_not_revoked(&registry, key)?;
+            return describe_enrolled_robot(&registry, &robot.name).map(Json);
+        }
+        Some(_) => return token.refuse_reuse(&state, ENROLLMENT_PATH).await,
+        None if owner.is_some() && !is_repeated => {
+            let key_id = keys.public_key.get_id();
+            let message =
+                format!("key {key_id} is registered with another robot or chain; enroll into a new directory");
+            return Err(HttpError::new(ErrorCode::Conflict, message));
+        }
+        None => {}
+    }
+    let enroll = build_enroll_command(&registry, &robot, replace, state.get_confirmed_time().await?)?;
     let details = json!({ "robots": [&robot], "replace": replace, "invited_by": token.0.created_by });
     state
         .propose_audited(

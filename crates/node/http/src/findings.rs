@@ -98,6 +98,7 @@ async fn annotate_finding(
     let registry = state.get_confirmed_state().await?;
     let finding = &find_record(&registry)?.finding;
     if !contains_finding(&principal.get_scope(), &registry, finding) {
+        state.record_denial(&principal, "POST /v1/findings/annotate").await?;
         // An id can be computed, so another error would disclose that another site has the finding.
         return Err(CommandError::not_found("finding", request.id).into());
     }

@@ -3,11 +3,10 @@
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
-use cbb_api::nodes::{JoinRequest, Membership};
+use cbb_api::nodes::{JOIN_PATH, JoinRequest, Membership};
 use cbb_api::robots::FleetInfo;
-use cbb_control_state::{AccessCommand, Command, Grant};
+use cbb_control_state::{AccessCommand, Command};
 use cbb_server::bootstrap::{build_new_node, list_endpoints};
 use cbb_server::build_trust_root;
 use cbb_server::identity::list_seeds;
@@ -50,28 +49,42 @@ async fn get_trust_root(State(state): State<AppState>, principal: Principal) -> 
     Ok(([(header::CONTENT_TYPE, "application/json")], trust_root.to_json()))
 }
 
-/// Spends a join token on a new node's own key.
+/// Spends a join token on a new node's own key. Only the holder of that key can repeat the request.
 #[utoipa::path(post, path = "/v1/join", tag = "access", request_body = JoinRequest, responses((status = 200, body = Membership)))]
 async fn join_node(
     State(state): State<AppState>,
     token: OneUseToken,
     Json(request): Json<JoinRequest>,
 ) -> Result<Json<Membership>, HttpError> {
-    if token.0.grant != Grant::JoinNode {
-        return Err(HttpError::new(ErrorCode::Forbidden, "the token is not a join token"));
+    let JoinRequest { description, public_key, signature } = request;
+    let registry = state.get_confirmed_state().await?;
+    let is_key_proven = public_key.verify(&description.build_join_message(), &signature);
+    let is_member = registry.nodes.get_by_name(&description.name).is_some_and(|node| {
+        (node.key.public_key, &node.address, &node.api_address)
+            == (public_key, &description.address, &description.api_address)
+            && (&node.failure_domain, &node.labels) == (&description.failure_domain, &description.labels)
+    });
+    match token.find_spending_key(&registry) {
+        Some(key) if key == public_key && is_key_proven && is_member => {}
+        Some(_) => return token.refuse_reuse(&state, JOIN_PATH).await,
+        None if !is_key_proven => {
+            return Err(HttpError::invalid_input("`signature` does not verify with `public_key`"));
+        }
+        None => {
+            let command = Command::Atomic(vec![
+                Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key }),
+                Command::JoinNode(build_new_node(&description, public_key, state.get_confirmed_time().await?)?),
+            ]);
+            let node = json!({ "description": description, "public_key": public_key });
+            let details = json!({ "node": node, "invited_by": token.0.created_by });
+            state.propose_audited(&token.to_principal(), "node.join", None, &details, command).await?;
+        }
     }
-    let public_key = request.public_key;
-    let command = Command::Atomic(vec![
-        Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key }),
-        Command::JoinNode(build_new_node(&request.description, public_key, state.node.get_wall_time())?),
-    ]);
-    let details = json!({ "node": &request, "invited_by": token.0.created_by });
-    state.propose_audited(&token.to_principal(), "node.join", None, &details, command).await?;
     let registry = state.node.control.get_state();
     let node = registry.nodes.get_by_public_key(&public_key);
     Ok(Json(Membership {
         node_id: node.ok_or_else(|| HttpError::internal("the added node is missing from the control state"))?.id,
-        api_address: request.description.api_address,
+        api_address: description.api_address,
         seeds: list_seeds(&registry),
         ..state.node.identity.get().membership.clone()
     }))

@@ -6,21 +6,23 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use cbb_api::ErrorCode;
-use cbb_api::access::LoginSettings;
+use cbb_api::access::{LoginSettings, Role};
 use cbb_api::external::{ExternalClient, parse_secure_url};
+use cbb_format::NANOSECONDS_PER_SECOND;
 use cbb_server::config::OidcConfig;
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde_json::{Map, Value};
 use tokio::time::Instant;
 
+use crate::authentication::Identification;
 use crate::{HttpError, Principal};
 
 /// An unknown key id fetches the provider's keys at most this often.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// After this time the keys are fetched again, so that a withdrawn key stops working.
 const MAX_KEY_AGE: Duration = Duration::from_secs(900);
-const CLOCK_TOLERANCE_SECONDS: u64 = 60;
+const CLOCK_TOLERANCE_SECONDS: f64 = 60.0;
 
 #[derive(Default)]
 struct KeySet {
@@ -49,6 +51,27 @@ pub(crate) struct OidcVerifier {
 
 fn build_refusal(cause: impl std::fmt::Display) -> HttpError {
     HttpError::new(ErrorCode::Unauthenticated, format!("invalid ID token: {cause}; run `cbb login`"))
+}
+
+/// Requires that the token was issued to `client_id` alone.
+fn check_client(claims: &Value, client_id: &str) -> Result<(), HttpError> {
+    let audiences = claims["aud"].as_array().map_or(std::slice::from_ref(&claims["aud"]), Vec::as_slice);
+    match audiences.iter().chain(claims.get("azp")).find(|client| **client != client_id) {
+        Some(client) => Err(build_refusal(format!("its `aud` or `azp` names {client}, which is not oidc.client_id"))),
+        None => Ok(()),
+    }
+}
+
+fn check_times(claims: &Value, now: i64) -> Result<(), HttpError> {
+    let now_seconds = (now / NANOSECONDS_PER_SECOND) as f64;
+    if claims["exp"].as_f64().is_none_or(|time| time < now_seconds - CLOCK_TOLERANCE_SECONDS) {
+        return Err(build_refusal("it has expired"));
+    }
+    let is_past = |time: &Value| time.as_f64().is_some_and(|time| time <= now_seconds + CLOCK_TOLERANCE_SECONDS);
+    match ["nbf", "iat"].into_iter().find(|claim| !claims.get(claim).is_none_or(is_past)) {
+        Some(claim) => Err(build_refusal(format!("its `{claim}` is not a time in the past"))),
+        None => Ok(()),
+    }
 }
 
 impl OidcVerifier {
@@ -102,7 +125,11 @@ impl OidcVerifier {
     }
 
     /// Checks the signature, issuer, audience and times of `id_token`, and applies the first grant that matches.
-    pub(crate) async fn verify_id_token(self: &Arc<Self>, id_token: &str) -> Result<Principal, HttpError> {
+    pub(crate) async fn verify_id_token(
+        self: &Arc<Self>,
+        id_token: &str,
+        now: i64,
+    ) -> Result<Identification, HttpError> {
         let header = jsonwebtoken::decode_header(id_token).map_err(build_refusal)?;
         if matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512) {
             return Err(build_refusal("it is not signed with a public key algorithm"));
@@ -111,9 +138,12 @@ impl OidcVerifier {
         validation.set_issuer(&[&self.config.issuer]);
         validation.set_audience(&[&self.config.client_id]);
         validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
-        (validation.leeway, validation.validate_nbf) = (CLOCK_TOLERANCE_SECONDS, true);
+        // The library would compare the times with the machine's clock.
+        (validation.validate_exp, validation.validate_nbf) = (false, false);
         let key = self.get_key(header.kid.as_deref()).await?;
         let claims: Value = jsonwebtoken::decode(id_token, &key, &validation).map_err(build_refusal)?.claims;
+        check_client(&claims, &self.config.client_id)?;
+        check_times(&claims, now)?;
 
         let name_claim = &self.config.name_claim;
         let user =
@@ -131,12 +161,14 @@ impl OidcVerifier {
             .grants
             .iter()
             .find(|grant| grant.users.iter().any(|name| name == user) || grant.groups.iter().any(is_member));
-        let grant = grant.ok_or_else(|| {
+        let refusal = grant.is_none().then(|| {
             HttpError::new(
                 ErrorCode::Forbidden,
                 format!("{user:?} is signed in, but no entry of oidc.grants names this user or one of their groups"),
             )
-        })?;
-        Ok(Principal { name: format!("oidc:{user}"), role: grant.role, sites: grant.sites.clone(), credential: None })
+        });
+        let (role, sites) =
+            grant.map_or((Role::Monitor, Default::default()), |grant| (grant.role, grant.sites.clone()));
+        Ok((Principal { name: format!("oidc:{user}"), role, sites, credential: None }, refusal))
     }
 }

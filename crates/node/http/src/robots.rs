@@ -1,6 +1,6 @@
 //! The list of robots, and their life cycle after enrolment.
 //!
-//! A change takes effect at the node's time and cannot be backdated, because
+//! A change takes effect at the confirmed time and cannot be backdated, because
 //! that would remove a robot from the windows in which it is expected.
 
 use std::sync::Arc;
@@ -94,7 +94,7 @@ async fn change_robot(
     principal.authorize_owner(Permission::ManageRobots, site, &format!("robot {name:?}"))?;
     // Another node, with a slightly faster clock, may have made the previous change.
     let last_change = robot.site_history.last().map_or(i64::MIN, |site_interval| site_interval.since);
-    let command = build_command(&registry, robot, state.node.get_wall_time().max(last_change))?;
+    let command = build_command(&registry, robot, state.get_confirmed_time().await?.max(last_change))?;
     let new_site = match &command {
         Command::MoveRobot { site, .. } => Some(get_site_name(&registry, Some(*site))),
         _ => None,

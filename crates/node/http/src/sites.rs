@@ -41,7 +41,7 @@ async fn create_site(
     Json(settings): Json<SiteSettings>,
 ) -> Result<Json<SiteInfo>, HttpError> {
     principal.authorize_site(Permission::ManageRobots, &settings.name)?;
-    let update = parse_settings(&settings, state.node.get_wall_time())?;
+    let update = parse_settings(&settings, state.get_confirmed_time().await?)?;
     let defaults = NewSite::new(&settings.name);
     let command = Command::CreateSite(NewSite {
         time_zone: update.time_zone.unwrap_or(defaults.time_zone),
@@ -62,7 +62,7 @@ async fn update_site(
     Json(settings): Json<SiteSettings>,
 ) -> Result<Json<SiteInfo>, HttpError> {
     principal.authorize_site(Permission::ManageRobots, &settings.name)?;
-    let update = parse_settings(&settings, state.node.get_wall_time())?;
+    let update = parse_settings(&settings, state.get_confirmed_time().await?)?;
     let site = find_site(&*state.get_confirmed_state().await?, &settings.name)?.id;
     apply_settings(&state, &principal, "site.update", settings, Command::UpdateSite(SiteUpdate { site, ..update }))
         .await

@@ -60,6 +60,14 @@ impl AppState {
         self.node.control.get_state()
     }
 
+    /// Returns the time for a change that takes effect from then on, or 503 if no two clocks agree.
+    pub async fn get_confirmed_time(&self) -> Result<i64, HttpError> {
+        let time = self.node.wait_for_confirmed_time().await;
+        time.ok_or_else(|| {
+            HttpError::unavailable("no other node confirms this node's clock, so it cannot date a change")
+        })
+    }
+
     /// Durably appends an act of `principal` to the audit log. Call it after
     /// authorization and before the act, and refuse the act if it fails.
     pub async fn record_audit(
@@ -83,6 +91,11 @@ impl AppState {
             details: serde_json::to_value(details).map_err(HttpError::internal)?,
         };
         self.node.audit.record_act(act).await.map_err(HttpError::unavailable)
+    }
+
+    /// Audits that `principal` was refused on `route`, which is a method and a path.
+    pub(crate) async fn record_denial(&self, principal: &Principal, route: &str) -> Result<(), HttpError> {
+        self.record_audit(principal, "access.denied", None, &serde_json::json!({ "route": route })).await
     }
 
     /// Audits and then proposes `command`. A command that the current state refuses is not audited as an act.

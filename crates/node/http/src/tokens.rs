@@ -87,11 +87,13 @@ async fn create_tokens(
             "lifetime_seconds is {lifetime_seconds}; expected 1 to {MAX_TOKEN_LIFETIME_SECONDS} (366 days)"
         )));
     }
+    // `TokenSecret::generate` reads the same clock, so the confirmation comes first and its error last.
+    let time = state.get_confirmed_time().await;
     let generate =
         |(name, grant)| TokenSecret::generate(&state.node.platform, name, grant, &principal.name, lifetime_seconds);
     let (secrets, tokens): (Vec<_>, Vec<_>) = grants.into_iter().map(generate).unzip();
     tokens.iter().try_for_each(|token| authorize_token(principal, token))?;
-    let time = state.node.get_wall_time();
+    let time = time?;
     for tokens in tokens.chunks(TOKENS_PER_COMMAND) {
         let descriptions = tokens.iter().map(|token| (get_token_sites(token), describe_token(token, time)));
         let acts = split_by_site(descriptions, |tokens| json!({ "tokens": tokens }));

@@ -21,3 +21,4 @@ pub use quorum::WriteError;
 pub use repair::MissingCopies;
 pub use replica::{Replica, ReplicaStatus};
 pub use stats::{ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS, LaneStats, Stats};
+pub use time::NodeClock;

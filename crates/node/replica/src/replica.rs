@@ -37,9 +37,10 @@ pub struct ReplicaStatus {
 pub struct Replica(Arc<Context>);
 
 impl Replica {
-    /// Starts serving robots and peers on `mesh`. `key` is the node's key.
+    /// Starts serving robots and peers on `mesh`. `key` is the node's key, and `clock` is `platform.clock`.
     pub fn start(
         platform: Platform,
+        clock: Arc<time::NodeClock>,
         mesh: Mesh,
         control: Control,
         store: Store,
@@ -60,7 +61,7 @@ impl Replica {
             key,
             options,
             ingest,
-            time: Default::default(),
+            time: time::TimeSource::new(clock),
             fencing: Default::default(),
             repair: Default::default(),
             reporter: Default::default(),
@@ -148,7 +149,7 @@ impl Replica {
         let state = context.control.get_state();
         let shards = state.shards.iter_node(context.node_id).filter(|shard| shard.replicas.contains(&context.node_id));
         let time = context.get_time_interval();
-        let wall_time = context.platform.clock.get_wall_time();
+        let wall_time = context.time.get_machine_time();
         ReplicaStatus {
             recovering_shards: shards
                 .map(|shard| shard.id)

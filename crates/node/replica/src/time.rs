@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use cbb_control_state::ControlState;
 use cbb_format::{Beacon, NodeId, TimeInterval, Timestamp};
+use cbb_platform::Clock;
 use cbb_protocol::{Rpc, TrafficClass};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, RwLock};
@@ -74,16 +75,56 @@ fn combine_readings(left: &Reading, right: &Reading, monotonic_time: u64, error_
     (get_width(&span) <= MAX_AGREEMENT_WIDTH_NS + 2 * error_bound).then_some(span)
 }
 
-#[derive(Default)]
-pub(crate) struct TimeSource {
+/// The clock of all components of a node: the machine's, corrected by the last confirmation.
+pub struct NodeClock {
+    machine: Arc<dyn Clock>,
     confirmation: RwLock<Option<Reading>>,
+}
+
+impl NodeClock {
+    /// Creates a clock that equals `machine` until a [`crate::Replica`] has confirmed the time.
+    pub fn new(machine: Arc<dyn Clock>) -> Self {
+        Self { machine, confirmation: RwLock::default() }
+    }
+}
+
+impl Clock for NodeClock {
+    fn get_monotonic_time(&self) -> u64 {
+        self.machine.get_monotonic_time()
+    }
+
+    /// Returns the machine's time unless the last confirmation, of any age, contradicts it.
+    fn get_wall_time(&self) -> Timestamp {
+        let machine_time = self.machine.get_wall_time();
+        let interval = self.confirmation.read().map(|confirmation| confirmation.advance(self.get_monotonic_time()));
+        interval.filter(|it| !it.contains(machine_time)).map_or(machine_time, |it| it.earliest.midpoint(it.latest))
+    }
+
+    fn read_monotonic_clock_id(&self) -> Option<String> {
+        self.machine.read_monotonic_clock_id()
+    }
+}
+
+pub(crate) struct TimeSource {
+    clock: Arc<NodeClock>,
     beacon: Mutex<Option<Beacon>>,
     /// Robots share beacons, so each signature is checked once.
     valid_beacons: RwLock<HashSet<Beacon>>,
 }
 
+impl TimeSource {
+    pub fn new(clock: Arc<NodeClock>) -> Self {
+        Self { clock, beacon: Mutex::default(), valid_beacons: RwLock::default() }
+    }
+
+    /// Returns the uncorrected wall time. Only such readings are independent of each other.
+    pub fn get_machine_time(&self) -> Timestamp {
+        self.clock.machine.get_wall_time()
+    }
+}
+
 pub(crate) fn start(context: &Arc<Context>) {
-    context.register(|context, _, ReadWallClock| async move { context.platform.clock.get_wall_time() });
+    context.register(|context, _, ReadWallClock| async move { context.time.get_machine_time() });
     let task_context = context.clone();
     context.tasks.spawn(async move {
         loop {
@@ -97,7 +138,7 @@ pub(crate) fn start(context: &Arc<Context>) {
 impl Context {
     /// Returns an interval that contains the present time, unless no two clocks agree.
     pub fn get_time_interval(&self) -> Option<TimeInterval> {
-        let confirmation = (*self.time.confirmation.read())?;
+        let confirmation = (*self.time.clock.confirmation.read())?;
         let now = self.platform.clock.get_monotonic_time();
         (now.saturating_sub(confirmation.monotonic_time) < MAX_CONFIRMATION_AGE_NS).then(|| confirmation.advance(now))
     }
@@ -149,7 +190,8 @@ impl Context {
         let clock = &self.platform.clock;
         let error_bound = self.options.clock_error_bound.as_nanos() as i64;
         let start = clock.get_monotonic_time();
-        let mut readings = vec![Reading::new(clock.get_wall_time(), start, clock.get_monotonic_time(), error_bound)];
+        let mut readings =
+            vec![Reading::new(self.time.get_machine_time(), start, clock.get_monotonic_time(), error_bound)];
         let call_peer = |peer| self.mesh.call(peer, &ReadWallClock, POLL_TIMEOUT);
         let mut replies: FuturesUnordered<_> = self.select_time_peers().into_iter().map(call_peer).collect();
         while let Some(reply) = replies.next().await {
@@ -166,7 +208,7 @@ impl Context {
 
     /// Keeps the current confirmation only if it is recent, consistent with `new` and narrower.
     fn update_confirmation(&self, new: Reading) {
-        let mut confirmation = self.time.confirmation.write();
+        let mut confirmation = self.time.clock.confirmation.write();
         let is_current_better = confirmation.is_some_and(|current| {
             let interval = current.advance(new.monotonic_time);
             new.monotonic_time - current.monotonic_time < MAX_CONFIRMATION_AGE_NS / 3

@@ -167,9 +167,11 @@ pub async fn join_cluster(invitation: &ClientConfig, node: &NewNode) -> Result<(
     let pending_seed = cbb_api::read_secret_file(&key_path).ok().and_then(|text| text.parse().ok());
     let key_seed = pending_seed.unwrap_or_else(|| Hash(Platform::system().generate_random()));
     write_secret(&key_path, key_seed.to_string().as_bytes())?;
+    let key = SigningKey::from_seed(key_seed.0);
     let request = JoinRequest {
         description: node.description.clone(),
-        public_key: SigningKey::from_seed(key_seed.0).get_public_key(),
+        public_key: key.get_public_key(),
+        signature: key.sign(&node.description.build_join_message()),
     };
     let membership = Client::new(invitation)?.post_json(JOIN_PATH, &request).await?;
     write_secret(

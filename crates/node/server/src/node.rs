@@ -8,7 +8,7 @@ use cbb_format::NodeId;
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
 use cbb_query::QueryEngine;
-use cbb_replica::Replica;
+use cbb_replica::{NodeClock, Replica};
 use cbb_stitch::{Stitcher, StitcherOptions};
 use cbb_storage::Store;
 use cbb_transparency::Transparency;
@@ -71,16 +71,19 @@ pub struct Node {
     pub audit: AuditLog,
     pub revocations: Arc<RevocationCheck>,
     pub(crate) samples: Samples,
+    pub(crate) started_at: tokio::time::Instant,
     pub tasks: TaskGroup,
 }
 
 impl Node {
     /// Starts every component. With an empty data directory, this waits until a seed answers.
     pub async fn start(
-        platform: Platform,
+        mut platform: Platform,
         config: NodeConfig,
         identity: NodeIdentity,
     ) -> Result<Arc<Self>, StartError> {
+        let clock = Arc::new(NodeClock::new(platform.clock.clone()));
+        platform.clock = clock.clone();
         let (id, key) = (identity.membership.node_id, identity.get_signing_key());
         let mesh = Mesh::start(platform.clone(), id, key.clone(), &config.listen_address.to_string()).await;
         let mesh =
@@ -103,6 +106,7 @@ impl Node {
             .map_err(|error| NodeConfigError::for_key("archive", error))?;
         let replica = Replica::start(
             platform.clone(),
+            clock,
             mesh.clone(),
             control.clone(),
             store.clone(),
@@ -152,7 +156,7 @@ impl Node {
             tasks.spawn(Webhook::new(webhook)?.deliver_findings(control.clone()));
         }
         tasks.spawn(keep_membership_current(control.clone(), identity.clone()));
-        let revocations = RevocationCheck::start(&control, &mesh, &tasks);
+        let revocations = RevocationCheck::start(&platform, &config, &control, &mesh, &tasks).await;
         let node = Arc::new(Self {
             id,
             config,
@@ -169,6 +173,7 @@ impl Node {
             audit,
             revocations,
             samples: Samples::default(),
+            started_at: tokio::time::Instant::now(),
             tasks,
         });
         crate::status::start_reporting(&node);
@@ -179,7 +184,8 @@ impl Node {
         Ok(node)
     }
 
-    /// Returns the machine's time, in nanoseconds since 1970.
+    /// Returns the time of the [`NodeClock`], in nanoseconds since 1970. It can be unconfirmed, so a change
+    /// whose time decides anything uses [`Self::wait_for_confirmed_time`].
     pub fn get_wall_time(&self) -> i64 {
         self.platform.clock.get_wall_time()
     }

@@ -12,13 +12,17 @@ use cbb_api::window::format_time;
 use cbb_consensus::Control;
 use cbb_control_state::{ControlState, NodeStatus};
 use cbb_format::{Hash, NodeId, PublicKey};
-use cbb_platform::TaskGroup;
+use cbb_platform::{Clock, Platform, TaskGroup};
 use cbb_protocol::{Mesh, Rpc, TrafficClass};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::config::NodeConfig;
+use crate::revocation_file::{RevocationFile, RevocationRecord};
 
 /// How long a request waits for a majority.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,6 +33,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// After this long without a majority, the nodes that are not voters are asked too.
 const NON_VOTER_DELAY: Duration = Duration::from_millis(100);
 const LEADER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The isolation is saved this many times per `http.limits.isolation_s`, by default once a minute.
+const SAVES_PER_ISOLATION_LIMIT: u32 = 1440;
+/// How long a refusal waits for its revocation to be saved.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A credential that the control state can revoke.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,11 +83,29 @@ impl Rpc for GetRevocation {
     type Response = Option<VoterAnswer>;
 }
 
+/// The last time at which a node had a leader.
+#[derive(Clone, Copy)]
+struct LeaderContact {
+    wall_time: Option<i64>,
+    /// The contact, or the start of this process if that is later.
+    instant: Instant,
+    /// For how long earlier processes ran after the contact.
+    earlier_run_time: Duration,
+}
+
+impl LeaderContact {
+    fn get_run_time(&self) -> Duration {
+        self.earlier_run_time.saturating_add(self.instant.elapsed())
+    }
+}
+
 pub struct RevocationCheck {
+    clock: Arc<dyn Clock>,
     control: Control,
     mesh: Mesh,
-    /// When the node last had a leader, or else when it started.
-    leader_seen_at: Mutex<Instant>,
+    leader_contact: Mutex<LeaderContact>,
+    /// Each sender is dropped after the next write of the [`RevocationFile`].
+    save_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
     /// When [`MAJORITY_TIMEOUT`] last expired, unless a majority has answered since.
     outage_seen_at: Mutex<Option<Instant>>,
     /// The revocations that peers have reported, which hold even if those peers become unreachable.
@@ -87,13 +113,28 @@ pub struct RevocationCheck {
 }
 
 impl RevocationCheck {
-    pub fn start(control: &Control, mesh: &Mesh, tasks: &TaskGroup) -> Arc<Self> {
+    pub async fn start(
+        platform: &Platform,
+        config: &NodeConfig,
+        control: &Control,
+        mesh: &Mesh,
+        tasks: &TaskGroup,
+    ) -> Arc<Self> {
+        let file = RevocationFile::new(platform.clone(), &config.data_directory);
+        let record = file.read_record().await;
+        let (save_requests, receiver) = mpsc::unbounded_channel();
         let check = Arc::new(Self {
             control: control.clone(),
             mesh: mesh.clone(),
-            leader_seen_at: Instant::now().into(),
+            clock: platform.clock.clone(),
+            leader_contact: Mutex::new(LeaderContact {
+                wall_time: record.leader_seen_at,
+                instant: Instant::now(),
+                earlier_run_time: record.isolated_run_time,
+            }),
+            save_requests,
             outage_seen_at: Mutex::default(),
-            reported: Mutex::default(),
+            reported: Mutex::new(record.reported.into_iter().collect()),
         });
         let weak_check = Arc::downgrade(&check);
         mesh.register(move |_, GetRevocation(credential)| {
@@ -103,23 +144,64 @@ impl RevocationCheck {
                 revocation: check.find_known_revocation(credential),
             }))
         });
+        let save_interval =
+            Duration::from_secs(config.http.limits.isolation_s.get().into()) / SAVES_PER_ISOLATION_LIMIT;
         tasks.spawn(check.clone().track_leader());
+        tasks.spawn(check.clone().save_records(file, save_interval.max(LEADER_POLL_INTERVAL), receiver));
         check
     }
 
     async fn track_leader(self: Arc<Self>) {
+        let mut had_leader = false;
         loop {
-            if self.get_isolation_time().is_none() {
-                *self.leader_seen_at.lock() = Instant::now();
+            let has_leader = self.get_isolation_time().is_none();
+            if has_leader {
+                let wall_time = Some(self.clock.get_wall_time());
+                *self.leader_contact.lock() =
+                    LeaderContact { wall_time, instant: Instant::now(), earlier_run_time: Duration::ZERO };
+            }
+            if std::mem::replace(&mut had_leader, has_leader) != has_leader {
+                drop(self.request_save());
             }
             sleep(LEADER_POLL_INTERVAL).await;
         }
     }
 
-    /// Returns for how long the node has received no changes from a leader, unless it does now.
+    /// Returns a future that ends after the next attempt to save the present record.
+    fn request_save(&self) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.save_requests.send(sender);
+        receiver
+    }
+
+    async fn save_records(
+        self: Arc<Self>,
+        file: RevocationFile,
+        interval: Duration,
+        mut requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
+    ) {
+        loop {
+            let _request = timeout(interval, requests.recv()).await;
+            let (contact, state) = (*self.leader_contact.lock(), self.control.get_state());
+            let mut reported = Vec::from_iter(self.reported.lock().clone());
+            reported.retain(|(credential, _)| credential.find_revocation(&state).is_none());
+            let record = RevocationRecord {
+                leader_seen_at: contact.wall_time,
+                isolated_run_time: contact.get_run_time(),
+                reported,
+            };
+            if let Err(error) = file.write_record(record).await {
+                tracing::warn!(%error, "cannot save the reported revocations");
+            }
+        }
+    }
+
+    /// Returns for how long the node, running or not, has received no changes from a leader, unless it does now.
     pub fn get_isolation_time(&self) -> Option<Duration> {
-        let status = self.control.get_status();
-        (status.leader.is_none() || status.stop_reason.is_some()).then(|| self.leader_seen_at.lock().elapsed())
+        let (status, contact) = (self.control.get_status(), *self.leader_contact.lock());
+        let elapsed_ns = contact.wall_time.map_or(0, |time| self.clock.get_wall_time().saturating_sub(time).max(0));
+        (status.leader.is_none() || status.stop_reason.is_some())
+            .then(|| contact.get_run_time().max(Duration::from_nanos(elapsed_ns as u64)))
     }
 
     fn find_known_revocation(&self, credential: Credential) -> Option<String> {
@@ -179,6 +261,7 @@ impl RevocationCheck {
         }
         let revocation = result.ok().flatten()?;
         self.reported.lock().insert(credential, revocation.clone());
+        let _ = timeout(SAVE_TIMEOUT, self.request_save()).await;
         Some(revocation)
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cbb_format::{FleetId, NodeId, PublicKey};
+use cbb_format::{FleetId, NodeId, PublicKey, Signature};
 pub use cbb_protocol::robot::NodeContact;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -29,6 +29,14 @@ pub struct NodeDescription {
     pub labels: BTreeMap<String, String>,
 }
 
+impl NodeDescription {
+    /// Returns the message by whose signature a joining node proves that it holds its key.
+    pub fn build_join_message(&self) -> Vec<u8> {
+        [&b"cbb join request v1\0"[..], &serde_json::to_vec(self).expect("a description has only string map keys")]
+            .concat()
+    }
+}
+
 /// Asks to become a member.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -38,6 +46,9 @@ pub struct JoinRequest {
     /// Its key for mutual TLS.
     #[schema(value_type = String)]
     pub public_key: PublicKey,
+    /// That key's signature of [`NodeDescription::build_join_message`].
+    #[schema(value_type = String)]
+    pub signature: Signature,
 }
 
 /// The certificate authority of the HTTP API, which every node holds.

@@ -1,0 +1,53 @@
+//! What a node must remember across a restart to refuse credentials that its control state still accepts.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use cbb_platform::{Platform, WorkClass};
+use serde::{Deserialize, Serialize};
+
+use crate::revocations::Credential;
+
+const FILE_NAME: &str = "revocations.json";
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RevocationRecord {
+    /// The wall time at which the node last had a leader.
+    pub(crate) leader_seen_at: Option<i64>,
+    /// For how long the node has run without a leader since then. It needs no wall clock.
+    pub(crate) isolated_run_time: Duration,
+    /// The revocations that peers have reported and the node's control state lacks.
+    pub(crate) reported: Vec<(Credential, String)>,
+}
+
+pub(crate) struct RevocationFile {
+    platform: Platform,
+    path: PathBuf,
+}
+
+impl RevocationFile {
+    pub(crate) fn new(platform: Platform, data_directory: &Path) -> Self {
+        Self { platform, path: data_directory.join(FILE_NAME) }
+    }
+
+    /// An unreadable file counts as an unbounded isolation, which ends when the node has a leader.
+    pub(crate) async fn read_record(&self) -> RevocationRecord {
+        let (file_system, path) = (self.platform.file_system.clone(), self.path.clone());
+        let read = move || io::Result::Ok(serde_json::from_slice(&file_system.read_file(&path)?)?);
+        match self.platform.run_blocking(WorkClass::Disk, read).await {
+            Ok(record) => record,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => RevocationRecord::default(),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read {FILE_NAME}; tokens are refused until the node has a leader");
+                RevocationRecord { isolated_run_time: Duration::MAX, ..RevocationRecord::default() }
+            }
+        }
+    }
+
+    pub(crate) async fn write_record(&self, record: RevocationRecord) -> io::Result<()> {
+        let (file_system, path) = (self.platform.file_system.clone(), self.path.clone());
+        let write = move || file_system.replace_file(&path, &serde_json::to_vec(&record)?);
+        self.platform.run_blocking(WorkClass::Disk, write).await
+    }
+}
