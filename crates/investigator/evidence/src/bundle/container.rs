@@ -13,7 +13,7 @@ pub const MAGIC: &[u8] = b"cbb bundle\n";
 pub(super) const SECTION_PREFIX_BYTES: usize = 9;
 /// An export writes one section for each robot, or for about 1 MiB of a large one.
 const MAX_SECTION_COUNT: usize = 1 << 22;
-/// The limit on a compressed block after decompression.
+/// A longer block is not compressed, so a small file cannot make a reader allocate more than this.
 const MAX_BLOCK_BYTES: usize = 256 << 20;
 
 /// The first byte of a section.
@@ -101,9 +101,12 @@ pub(super) fn get_body(section: &Bytes, kind: SectionKind) -> Result<Bytes, Form
     Ok(section.slice(SECTION_PREFIX_BYTES..))
 }
 
-/// Appends the length of `content` and one zstd frame.
+/// Appends the length of `content` and one zstd frame or, above [`MAX_BLOCK_BYTES`], `content` itself.
 pub(super) fn write_compressed(content: &[u8], output: &mut Vec<u8>) {
     output.put_u64_le(content.len() as u64);
+    if content.len() > MAX_BLOCK_BYTES {
+        return output.put_slice(content);
+    }
     output.extend(zstd::bulk::compress(content, 1).expect("compression into a Vec cannot fail"));
 }
 
@@ -111,9 +114,31 @@ pub(super) fn write_compressed(content: &[u8], output: &mut Vec<u8>) {
 pub(super) fn read_compressed(field: &'static str, body: &[u8]) -> Result<Vec<u8>, FormatError> {
     let mut reader = Reader::new(field, body);
     let length = usize::try_from(reader.read_u64()?).unwrap_or(usize::MAX);
+    if length > MAX_BLOCK_BYTES && length == reader.get_remaining().len() {
+        return Ok(reader.get_remaining().to_vec());
+    }
     FormatError::check_limit(field, length, MAX_BLOCK_BYTES)?;
     match zstd::bulk::decompress(reader.get_remaining(), length) {
         Ok(content) if content.len() == length => Ok(content),
         _ => Err(FormatError::malformed(field, format!("it does not decompress to the declared {length} bytes"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_every_block_that_it_writes_and_decompresses_none_above_the_limit() {
+        let content = vec![7; MAX_BLOCK_BYTES + 1];
+        for length in [0, MAX_BLOCK_BYTES, MAX_BLOCK_BYTES + 1] {
+            let mut block = Vec::new();
+            write_compressed(&content[..length], &mut block);
+            assert!(read_compressed("a block", &block).unwrap() == content[..length], "length={length}");
+            assert!(read_compressed("a block", &block[..block.len() - 1]).is_err(), "length={length}");
+        }
+        let frame = zstd::bulk::compress(&content, 1).unwrap();
+        let block = [&(content.len() as u64).to_le_bytes()[..], &frame].concat();
+        assert!(read_compressed("a block", &block).is_err_and(|error| error.to_string().contains("above the limit")));
     }
 }
