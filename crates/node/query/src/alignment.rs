@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_evidence::{DecodedRobot, EvidenceSegment};
+use cbb_evidence::{DecodedRobot, EvidenceSegment, LogRange};
 use cbb_format::{ChainId, RobotId, SequenceSet};
 use cbb_merkle::{LogProofs, RangeLeaf};
 use cbb_platform::WorkClass;
-use cbb_transparency::RangeRequest;
+use cbb_transparency::{ProofRequest, RangeRequest};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::Instant;
 
@@ -61,9 +61,9 @@ async fn align_evidence(
     early_proofs: Option<EarlyProofs>,
     timeout: Duration,
 ) -> Result<LogProofs, QueryError> {
-    let session = loader.session;
+    let (session, deadline) = (loader.session, Instant::now() + timeout);
     let ranges = list_loaded_runs(loader);
-    let (proofs, logged_bound) = match early_proofs.and_then(|early_proofs| early_proofs.restrict(&ranges)) {
+    let (mut proofs, logged_bound) = match early_proofs.and_then(|early_proofs| early_proofs.restrict(&ranges)) {
         Some(EarlyProofs { proofs, clock_bound, .. }) => (proofs, clock_bound),
         None => {
             let proofs = log.request_proofs(log.create_request(loader, ranges, timeout)).await;
@@ -76,7 +76,16 @@ async fn align_evidence(
     if let Some(bound) = logged_bound.await.filter(|&bound| bound > loader.header.site.clock_error_bound_ns) {
         Arc::make_mut(&mut loader.header).site.clock_error_bound_ns = bound;
     }
-    align_runs(loader, &proofs).await?;
+    let mut next_entries = align_runs(loader, &proofs).await?;
+    while !next_entries.is_empty() {
+        let request = log.create_request(loader, next_entries, deadline.saturating_duration_since(Instant::now()));
+        proofs.merge(log.request_proofs(ProofRequest { site: None, ..request }).await);
+        let entry_count = loader.count_entries();
+        next_entries = align_runs(loader, &proofs).await?;
+        if loader.count_entries() == entry_count {
+            break;
+        }
+    }
     session.timer.end_phase("align");
     Ok(proofs)
 }
@@ -84,13 +93,17 @@ async fn align_evidence(
 fn list_loaded_runs(loader: &Loader<'_>) -> Vec<RangeRequest> {
     let requests = loader.robots.iter().flat_map(|(&robot, loaded)| {
         let runs = loaded.list_runs(&loader.header).into_iter();
-        runs.map(move |run| RangeRequest { robot, chain: run.chain, sequences: run.sequences })
+        runs.map(move |run| create_range_request(robot, run))
     });
     requests.collect()
 }
 
-/// Extends each run to the end of its last leaf.
-async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), QueryError> {
+fn create_range_request(robot: RobotId, LogRange { chain, sequences, .. }: LogRange) -> RangeRequest {
+    RangeRequest { robot, chain, sequences }
+}
+
+/// Extends each run to the end of its last leaf. Returns the entries whose leaves a run needs besides.
+async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<Vec<RangeRequest>, QueryError> {
     let (session, header) = (loader.session, &loader.header.clone());
     let mut leaves = group_leaves(session, proofs);
     let needs = leaves.iter().filter_map(|(id, leaves)| {
@@ -115,14 +128,22 @@ async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), Q
             None => Vec::new(),
         };
         if leaves.is_empty() && robot.get_clock_error_bound() == header.site.clock_error_bound_ns {
-            return Ok((id, robot));
+            return Ok((id, robot, Vec::new()));
         }
         let header = header.clone();
-        let job = move || robot.align_with_log(&header, &leaves, remainders).map(|()| (id, robot));
+        let job = move || {
+            let result = robot.align_with_log(&header, &leaves, remainders);
+            let next_entries = robot.list_entries_after_unlogged_seals(&header, &leaves);
+            result.map(|()| (id, robot, next_entries))
+        };
         Ok::<_, QueryError>(session.platform.run_blocking(WorkClass::Query, job).await?)
     };
     let aligned: Vec<_> =
         futures::stream::iter(jobs).map(align).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
-    loader.robots.extend(aligned);
-    Ok(())
+    let mut requests = Vec::new();
+    for (id, robot, next_entries) in aligned {
+        loader.robots.insert(id, robot);
+        requests.extend(next_entries.into_iter().map(|range| create_range_request(id, range)));
+    }
+    Ok(requests)
 }

@@ -107,8 +107,7 @@ impl SealProofs {
                 Some((range.robot, end))
             };
             let mut requests = Vec::from_iter(ranges.iter().filter_map(find_leaf_end));
-            let robots =
-                BTreeSet::from_iter(requests.iter().map(|(robot, _)| *robot).chain(prompt_seals.keys().copied()));
+            let robots = BTreeSet::from_iter(leaves.keys().chain(prompt_seals.keys()).copied());
             requests.retain(|(robot, end)| !seals.get(robot).into_iter().flatten().any(|it| it.body.sequence == *end));
             let requests =
                 requests.into_iter().filter_map(|(id, end)| Some((session.state.robots.get(id)?.clone(), end)));

@@ -8,7 +8,7 @@ use cbb_causality::PresenceRecord;
 use cbb_format::{ChainId, FormatError, Seal, SequenceRange, StreamClass};
 use cbb_merkle::RangeLeaf;
 
-use super::log_junction::{LeafIndex, Run, get_class_code, get_leaf_sequences, get_min_receipt};
+use super::log_junction::{LeafIndex, Run, get_class_code, get_leaf_sequences, get_min_receipt, is_other_seal_logged};
 use super::rebatch::slice_segment;
 use crate::coverage::assess_coverage;
 use crate::segment::LoadedSegment;
@@ -32,18 +32,35 @@ impl DecodedRobot {
         runs.iter().map(|run| LogRange { chain: run.chain, class: run.class, sequences: run.sequences }).collect()
     }
 
-    /// Returns the entries between the end of each run and the end of the leaf that it ends in.
-    pub fn list_leaf_remainders(&self, header: &EvidenceHeader, leaves: &[RangeLeaf]) -> Vec<LogRange> {
-        let runs = self.list_runs(header).into_iter();
-        runs.filter_map(|run| {
-            let leaf_end = find_leaf_end(leaves, run.chain, run.class, run.sequences.last)?;
-            (leaf_end > run.sequences.last)
-                .then(|| LogRange { sequences: SequenceRange::new(run.sequences.last + 1, leaf_end), ..run })
-        })
-        .collect()
+    /// Returns the entry after each run that ends with another seal than its leaf. The leaf of that entry
+    /// commits to the run too, whichever seal it has.
+    pub fn list_entries_after_unlogged_seals(&self, header: &EvidenceHeader, leaves: &[RangeLeaf]) -> Vec<LogRange> {
+        let mut runs = if self.is_accountable(header) { Run::list(self) } else { Vec::new() };
+        runs.retain(|run| is_other_seal_logged(leaves, run.class, &run.list_end_seals()));
+        let get_next_entry = |Run { chain, class, sequences, .. }| LogRange {
+            chain,
+            class,
+            sequences: SequenceRange::new(sequences.last + 1, sequences.last + 1),
+        };
+        runs.into_iter().map(get_next_entry).collect()
     }
 
-    /// Returns the sequences of the seals that should replace presence seals which are inside a leaf.
+    /// Returns the entries between the end of each run and the end of the first leaf that can prove it.
+    pub fn list_leaf_remainders(&self, header: &EvidenceHeader, leaves: &[RangeLeaf]) -> Vec<LogRange> {
+        let (runs, next_entries) = (self.list_runs(header), self.list_entries_after_unlogged_seals(header, leaves));
+        runs.into_iter()
+            .filter_map(|run| {
+                let next =
+                    LogRange { sequences: SequenceRange::new(run.sequences.last + 1, run.sequences.last + 1), ..run };
+                let sequence = if next_entries.contains(&next) { next.sequences.last } else { run.sequences.last };
+                let leaf_end = find_leaf_end(leaves, run.chain, run.class, sequence)?;
+                (leaf_end > run.sequences.last)
+                    .then(|| LogRange { sequences: SequenceRange::new(run.sequences.last + 1, leaf_end), ..run })
+            })
+            .collect()
+    }
+
+    /// Returns the sequences of the seals that should replace presence seals which do not end their leaf.
     pub fn list_leaf_end_seals(&self, leaves: &[RangeLeaf]) -> Vec<u64> {
         self.list_standalone_seals().filter_map(|seal| find_later_leaf_end(leaves, seal)).collect()
     }
@@ -54,7 +71,10 @@ impl DecodedRobot {
         self.change_presence(header, |presence| {
             for seal in presence.seals.iter_mut().chain(&mut presence.references) {
                 let leaf_end = find_later_leaf_end(leaves, seal);
-                seals.iter().filter(|it| Some(it.body.sequence) == leaf_end).for_each(|it| seal.clone_from(it));
+                let at_leaf_end = seals.iter().filter(|it| Some(it.body.sequence) == leaf_end);
+                at_leaf_end
+                    .filter(|it| !is_other_seal_logged(leaves, StreamClass::Sealed, &[it]))
+                    .for_each(|it| seal.clone_from(it));
             }
         });
         self.list_leaf_end_seals(leaves).is_empty()
@@ -174,7 +194,7 @@ impl DecodedRobot {
 
 fn find_later_leaf_end(leaves: &[RangeLeaf], seal: &Seal) -> Option<u64> {
     find_leaf_end(leaves, seal.body.chain, StreamClass::Sealed, seal.body.sequence)
-        .filter(|&end| end > seal.body.sequence)
+        .filter(|&end| end > seal.body.sequence || is_other_seal_logged(leaves, StreamClass::Sealed, &[seal]))
 }
 
 /// Returns the nearest end of a leaf that contains `sequence`.

@@ -70,6 +70,19 @@ pub(super) fn is_seal_logged(leaf: &RangeLeaf, seal: &Seal) -> bool {
         && leaf.seal_digest == cbb_crypto::sha256(&[&seal.get_signed_message()]).0
 }
 
+/// Returns whether `leaves` of `class` end at the entry of `seals`, and none binds all of those. A robot that boots
+/// from an image seals the image's last entry, which it may have sealed before.
+pub(super) fn is_other_seal_logged(leaves: &[RangeLeaf], class: StreamClass, seals: &[&Seal]) -> bool {
+    let is_at_entry = |leaf: &&RangeLeaf| seals.iter().any(|seal| ends_at_seal(leaf, class, seal));
+    let mut at_entry = leaves.iter().filter(is_at_entry).peekable();
+    at_entry.peek().is_some() && !at_entry.any(|leaf| seals.iter().all(|seal| is_seal_logged(leaf, seal)))
+}
+
+fn ends_at_seal(leaf: &RangeLeaf, class: StreamClass, Seal { body, .. }: &Seal) -> bool {
+    (leaf.last_sequence, leaf.last_hash, leaf.chain, leaf.class)
+        == (body.sequence, body.hash.0, body.chain.0, get_class_code(class))
+}
+
 pub(super) fn get_leaf_sequences(leaf: &RangeLeaf) -> SequenceRange {
     SequenceRange::new(leaf.first_sequence, leaf.last_sequence)
 }
@@ -179,6 +192,12 @@ impl<'a> Run<'a> {
         self.indexes.iter().map(|&index| &self.all_segments[index])
     }
 
+    /// Returns the seals on the last entry.
+    pub fn list_end_seals(&self) -> Vec<&'a Seal> {
+        let segments = self.iter().rev().take_while(|loaded| loaded.segment.sequences.last == self.sequences.last);
+        segments.filter_map(|loaded| loaded.segment.get_final_seal()).collect()
+    }
+
     /// Returns whether the last entry of `leaf` is an entry of this run.
     pub fn is_matched_by(&self, leaf: &RangeLeaf) -> bool {
         let segments = self.all_segments;
@@ -238,6 +257,26 @@ impl Answer {
                 has_seal_in(robot, leaf) || (is_accountable[index] && has_entry_of(robot, leaf))
             })
         });
+        self.discard_proofs_of_other_seals(proofs);
+    }
+
+    /// Drops the proofs that bind another seal of an entry than the one that ends a range of this answer's
+    /// bundle. They prove nothing of that range, which a verifier then reports as not logged.
+    fn discard_proofs_of_other_seals(&self, proofs: &mut LogProofs) {
+        let mut by_robot = BTreeMap::<_, Vec<RangeLeaf>>::new();
+        for leaf in proofs.iter_leaves() {
+            by_robot.entry(self.table.find_robot(&ChainId(leaf.chain))).or_default().push(*leaf);
+        }
+        for (index, leaves) in by_robot {
+            let Some(robot) = index.map(|index| &self.robots[index]) else { continue };
+            let runs = if robot.is_accountable(&self.header) { Run::list(robot) } else { Vec::new() };
+            let standalone = robot.list_standalone_seals().map(|seal| (StreamClass::Sealed, vec![seal]));
+            for (class, seals) in runs.iter().map(|run| (run.class, run.list_end_seals())).chain(standalone) {
+                if is_other_seal_logged(&leaves, class, &seals) {
+                    proofs.retain_leaves(|leaf| !ends_at_seal(leaf, class, seals[0]));
+                }
+            }
+        }
     }
 
     /// Fails if a leaf of `proofs` contradicts the evidence. It checks no inclusion and no signature.
@@ -295,10 +334,10 @@ fn check_run(
     let mut at_end: Vec<_> =
         matched.iter().filter(|range| range.leaf.last_sequence == run.sequences.last).copied().collect();
     let (mut groups, leaf_index) = (Vec::new(), LeafIndex::new(matched.iter().map(|range| &range.leaf)));
+    for seal in run.list_end_seals() {
+        at_end = select_by_seal(robot, at_end, seal)?;
+    }
     for loaded in run.iter() {
-        if let Some(seal) = loaded.segment.get_final_seal().filter(|seal| seal.body.sequence == run.sequences.last) {
-            at_end = select_by_seal(robot, at_end, seal)?;
-        }
         for receipt in &loaded.receipts {
             let covering = || leaf_index.find_leaves(receipt.sequence).map(|index| &matched[index]);
             let is_allowed = |leaf| get_min_receipt(robot, loaded, receipt.sequence, leaf) <= receipt.received_at;
