@@ -86,6 +86,7 @@ impl Attester {
                 () = self.wait_for_absent_witness(), if self.kind == AttestationKind::Cosignatures => continue,
             };
             let Ok(state) = state else { return };
+            let service = state.transparency.settings.timestamp_service.clone();
             let delay = if control.is_leader() {
                 self.attest_head(state, failure_count).await
             } else {
@@ -98,7 +99,9 @@ impl Attester {
                 tracing::warn!(%error, "cannot record an attested checkpoint");
                 RETRY_DELAY
             });
-            sleep(delay).await;
+            // The delay can be the interval of timestamp settings that have been replaced since.
+            let change = states.wait_for(|state| state.transparency.settings.timestamp_service != service);
+            let _ = timeout(delay, change).await;
         }
     }
 
@@ -116,10 +119,9 @@ impl Attester {
                 continue;
             }
             let (latest, note) = (context.read_latest_cosigned(&state).await.ok().flatten(), sign_head(&state));
-            let signers = latest.map(|(_, latest)| latest.list_signers());
             let mut requests = FuturesUnordered::new();
             for witness in witnesses {
-                let is_absent = signers.as_ref().is_some_and(|signers| !signers.contains(witness.key.name()));
+                let is_absent = latest.as_ref().is_some_and(|(_, latest)| !latest.is_cosigned_by(&witness.key));
                 let request = timeout(WITNESS_TIMEOUT, self.ask_witness(&state, witness, &note));
                 requests.push(async move { matches!(request.await, Ok(Some(_))) && is_absent });
             }
@@ -162,7 +164,8 @@ impl Attester {
                 let started_at = Instant::now();
                 let attested = self.collect_cosignatures(&state, note).await.map(|note| {
                     let mut absent_witnesses = latest.map(|(size, it)| it.list_signed_sizes(size)).unwrap_or_default();
-                    absent_witnesses.retain(|name, _| note.signatures.iter().all(|line| line.get_key_name() != name));
+                    absent_witnesses
+                        .retain(|signer, _| note.signatures.iter().all(|line| line.format_signer() != *signer));
                     AttestedCheckpoint { note: note.to_string(), token: Vec::new(), absent_witnesses }
                 });
                 let mut outage_start = context.witness_outage_start.lock();

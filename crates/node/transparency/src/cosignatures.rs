@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{AttestationKind, ControlState, History};
-use cbb_merkle::Note;
+use cbb_merkle::{Note, NoteSignature, VerifierKey};
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -27,6 +27,7 @@ pub(crate) struct AttestedCheckpoint {
     /// An RFC 3161 token over the note's text, or nothing.
     pub token: Vec<u8>,
     /// For each witness that cosigned an earlier record and not this one: the size that it last cosigned.
+    /// The key is [`NoteSignature::format_signer`], or only the name in the records of earlier releases.
     pub absent_witnesses: BTreeMap<String, u64>,
 }
 
@@ -36,10 +37,20 @@ impl RecordBody for AttestedCheckpoint {
 }
 
 impl AttestedCheckpoint {
-    /// Returns the names on the note's signature lines. They were verified on receipt.
+    /// Returns the note's lines other than the log's own. They were verified on receipt.
+    fn list_cosignatures(&self) -> Vec<NoteSignature> {
+        let mut signatures = self.note.parse::<Note>().map(|note| note.signatures).unwrap_or_default();
+        signatures.retain(|line| Some(line.get_key_name()) != self.note.lines().next());
+        signatures
+    }
+
+    /// Returns the name and the key id of each witness that cosigned the note.
     pub fn list_signers(&self) -> BTreeSet<String> {
-        let signatures = self.note.parse::<Note>().map(|note| note.signatures).unwrap_or_default();
-        signatures.iter().map(|line| line.get_key_name().to_owned()).collect()
+        self.list_cosignatures().iter().map(NoteSignature::format_signer).collect()
+    }
+
+    pub fn is_cosigned_by(&self, key: &VerifierKey) -> bool {
+        self.list_cosignatures().iter().any(|line| line.names_key(key))
     }
 
     /// Returns the size that each signer last signed, if this checkpoint has `size`.

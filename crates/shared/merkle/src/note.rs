@@ -203,6 +203,11 @@ impl NoteSignature {
         &self.key_name
     }
 
+    /// Returns `NAME+KEY_ID`, which tells two keys of one name apart.
+    pub fn format_signer(&self) -> String {
+        format!("{}+{}", self.key_name, hex::encode(self.key_id))
+    }
+
     /// Parses one or more newline-terminated signature lines.
     pub fn parse_lines(lines: &str) -> Result<Vec<Self>, NoteError> {
         let lines = lines
