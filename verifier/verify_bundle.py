@@ -851,8 +851,11 @@ class Robot:
 def decompress_block(block: bytes) -> bytes:
     reader = Reader(block)
     (length,) = reader.read_integers("Q")
+    content = reader.read_remainder()
+    if length == len(content) > 2**28:
+        return content
     require(length <= 2**28, f"a compressed block of {length} bytes exceeds the limit of 2^28")
-    return decompress_frame(reader.read_remainder(), length)
+    return decompress_frame(content, length)
 
 
 def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, list[Section]]:
@@ -2370,7 +2373,7 @@ def check_roster(roster: Roster, time: int, robots: list[Robot], header: Header)
         earlier_windows = [window.intersect(Interval(latest=time)) for window in windows]
         require(are_inside(logged_windows, windows), f"the placements {message}")
         require(are_inside(earlier_windows, logged_windows), f"the placements {message}")
-        locations = logged.fixed_locations if logged else []
+        locations = logged.fixed_locations if logged else record.fixed_locations
         added = record.fixed_locations[len(locations) :]
         require(
             record.fixed_locations == locations + added

@@ -2,6 +2,7 @@
 
 #[path = "../../../shared/merkle/tests/merkle/openssl_authority.rs"]
 mod openssl_authority;
+mod unusual_histories;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -490,6 +491,21 @@ async fn bundle_carries_the_timestamp_of_an_openssl_authority() {
         (&document["ranges"][0]["logged"], &document["ranges"][0]["timestamped_before"]),
         (&json!(true), &Value::Null)
     );
+}
+
+#[tokio::test]
+async fn changed_timestamp_settings_apply_before_the_old_interval_ends() {
+    let cluster = TestCluster::start().await;
+    let authority = OpensslAuthority::new("rsa:2048", "signer_digest = sha256");
+    let (sender, mut paths) = tokio::sync::mpsc::unbounded_channel();
+    let note_path = move |uri: axum::http::Uri| async move { _ = sender.send(uri.path().to_owned()) };
+    let url = start_mock_server(|_| axum::Router::new().fallback(note_path)).await;
+    enroll_robot(&cluster, "cart").await;
+    for path in ["/mistyped", "/corrected"] {
+        let options = format!("--url {url}{path} --certificate {}", authority.get_certificate_path().display());
+        cluster.run(&format!("log enable-timestamps {options} --interval 1d")).await.assert_success();
+        wait_until(path, async || paths.try_recv().ok().filter(|requested| requested.ends_with(path))).await;
+    }
 }
 
 #[tokio::test]

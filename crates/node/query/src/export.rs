@@ -1,6 +1,6 @@
 //! Gathers the evidence of a bundle, together with its proofs from the transparency log.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cbb_api::parts::PartList;
@@ -9,7 +9,7 @@ use cbb_merkle::{LogProofs, VerifiedLog};
 use cbb_platform::WorkClass;
 use cbb_transparency::{COSIGNATURE_TIMEOUT, Transparency};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::alignment::prove_evidence;
 use crate::context::confirm_new_targets;
@@ -26,7 +26,7 @@ use crate::{PartIssuer, QueryError, QueryResult, ScopedEngine};
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long an export reads the log without a control plane. The log's records may be on unreachable nodes.
 const OUTAGE_PROOF_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_EXPORT_RETRIES: u32 = 5;
+const MAX_EXPORT_RETRIES: u32 = 6;
 /// The pause between retries while the log is behind. Those go on for [`WITNESS_TIMEOUT`].
 const LOG_RETRY_DELAY: Duration = Duration::from_millis(600);
 
@@ -99,8 +99,9 @@ impl ScopedEngine {
     }
 
     /// Repeats `attempt` while its bundle disagrees with the log. The first retry reads a registry
-    /// that is at least as new as the roster. Further retries also take a new roster, because a
-    /// change can be committed after a roster that is dated later.
+    /// that is at least as new as the roster. Further retries also take a later roster, because a
+    /// change can be committed after a roster that is dated later: first the latest witnessed one,
+    /// which needs neither a majority nor a witness, and then new ones.
     async fn retry_export<F>(
         &self,
         transparency: &Transparency,
@@ -112,10 +113,13 @@ impl ScopedEngine {
         let (mut log, mut retry_count) =
             (ProofSource { transparency: transparency.clone(), min_roster_time: i64::MIN, outage_deadline: None }, 0);
         let deadline = Instant::now() + WITNESS_TIMEOUT;
+        // All attempts share it.
+        let first_outage_deadline = OnceLock::new();
         loop {
             let start_attempt = |session: Session| {
                 let is_cut_off = !session.is_state_confirmed && self.0.cluster.control.get_status().leader.is_none();
-                let outage_deadline = is_cut_off.then(|| Instant::now() + OUTAGE_PROOF_TIMEOUT);
+                let outage_deadline =
+                    is_cut_off.then(|| *first_outage_deadline.get_or_init(|| Instant::now() + OUTAGE_PROOF_TIMEOUT));
                 attempt(session, ProofSource { outage_deadline, ..log.clone() })
             };
             let (result, evidence) = self.run_attempts(start_attempt).await?;
@@ -127,7 +131,15 @@ impl ScopedEngine {
             if !evidence.is_retryable || retry_count == MAX_EXPORT_RETRIES {
                 return Ok((result, evidence));
             }
-            if retry_count > 0 {
+            if retry_count == 1 {
+                let deadline = first_outage_deadline.get().copied().unwrap_or(log.get_deadline(Duration::ZERO));
+                if let Ok(Ok(Some(time))) = timeout_at(deadline, transparency.find_witnessed_roster_time()).await {
+                    log.min_roster_time = time;
+                }
+            } else if retry_count > 1 {
+                if first_outage_deadline.get().is_some() {
+                    return Ok((result, evidence));
+                }
                 log.min_roster_time = self.0.cluster.platform.clock.get_wall_time();
                 if !transparency.wait_for_rosters(log.min_roster_time, WITNESS_TIMEOUT).await {
                     return Ok((result, evidence));
@@ -207,6 +219,10 @@ async fn finish_export(
     let (session, started_at) = (loader.session, Instant::now());
     let policy = session.state.transparency.settings.build_policy();
     let timeout = get_log_timeout(session, log);
+    // The roster of a window that is still open must not be from before this time.
+    let exported_at = session.get_time();
+    let min_roster_time = log.min_roster_time.max(exported_at.min(loader.header.selection.to));
+    let log = &ProofSource { min_roster_time, ..log.clone() };
     let mut proofs = prove_evidence(&mut loader, log, early_proofs, timeout).await?;
     let mut seal_proofs = seal_proofs.await;
     let unaligned_robots = seal_proofs.replace_seals(&mut loader).await;
@@ -221,7 +237,7 @@ async fn finish_export(
     let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
     answer.retain_needed_proofs(&mut proofs);
-    let sources = BundleSources { proofs, exported_at: session.get_time(), ..BundleSources::default() };
+    let sources = BundleSources { proofs, exported_at, ..BundleSources::default() };
     if policy.witnesses.is_empty() {
         // The log can have the other branch of a fork whose finding is later than this attempt's registry.
         let warning = answer.check_leaves(&sources.proofs).err().map(|error| error.to_string());
@@ -233,13 +249,13 @@ async fn finish_export(
         let (is_degraded, is_retryable) = (warning.is_some(), warning.is_some());
         return Ok((answer, BundleSources { warning, is_degraded, is_retryable, is_log_behind: true, ..sources }));
     }
-    let (now, elapsed) = (session.get_time(), started_at.elapsed());
+    let elapsed = started_at.elapsed();
     let is_log_unavailable = sources.proofs.checkpoints.is_empty()
         || started_at.elapsed() >= timeout
         || session.shards.cluster.control.get_status().leader.is_none();
     let is_cut_off = log.outage_deadline.is_some();
     let check = move || {
-        let error = answer.check_log(&sources.proofs, &policy, now).err();
+        let error = answer.check_log(&sources.proofs, &policy, exported_at).err();
         let is_cosigned = |log: VerifiedLog| {
             let rosters = log.rosters.iter().map(|roster| &roster.attestation);
             let mut attestations = log.ranges.iter().map(|range| &range.attestation).chain(rosters);
@@ -249,9 +265,9 @@ async fn finish_export(
             && elapsed < timeout
             && sources.proofs.verify(&policy).is_ok_and(is_cosigned);
         let is_retryable = match error {
+            Some(VerifyError::LogMismatch(_)) => true,
             _ if is_cut_off => false,
             Some(VerifyError::Unwitnessed { .. }) => elapsed < COSIGNATURE_TIMEOUT || is_log_behind,
-            Some(VerifyError::LogMismatch(_)) => true,
             _ => false,
         };
         let (is_degraded, warning) = (error.is_some() && is_log_unavailable, error.map(|error| error.to_string()));

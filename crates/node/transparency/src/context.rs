@@ -48,6 +48,7 @@ pub(crate) struct Context {
     /// Since when too few witnesses have cosigned what this node sent them as the leader.
     pub witness_outage_start: Mutex<Option<Instant>>,
     pub outages: crate::outages::Outages,
+    pub task_failures: crate::outages::TaskFailures,
     pub stats: Stats,
     pub tasks: TaskGroup,
 }

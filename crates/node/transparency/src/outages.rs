@@ -1,11 +1,15 @@
-//! Which witnesses and timestamp authorities do not attest the leader's checkpoints.
+//! Which witnesses and timestamp authorities do not attest the leader's checkpoints, and which of the log's
+//! own tasks keep failing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cbb_control_state::LogSettings;
+use cbb_format::ShardId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use crate::LogError;
 
 /// The party name of the timestamp authority. A witness's name has no space.
 pub(crate) const TIMESTAMP_AUTHORITY: &str = "the timestamp authority";
@@ -53,5 +57,60 @@ impl Outages {
             })
         };
         parties.filter_map(describe).collect()
+    }
+}
+
+/// A task without which the log does not grow.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LogTask {
+    Sequencer,
+    TreeBuilder(ShardId),
+}
+
+/// For each task of this node, the time of its first error since its last success, and the latest error.
+#[derive(Default)]
+pub(crate) struct TaskFailures(Mutex<BTreeMap<LogTask, (Instant, String)>>);
+
+impl TaskFailures {
+    pub fn note_result<T>(&self, task: LogTask, result: &Result<T, LogError>) {
+        let Err(error) = result else { return self.clear_task(task) };
+        self.0.lock().entry(task).or_insert_with(|| (Instant::now(), String::new())).1 = error.to_string();
+    }
+
+    pub fn clear_task(&self, task: LogTask) {
+        self.0.lock().remove(&task);
+    }
+
+    /// Describes each task that has failed for longer than an election takes.
+    pub fn list_failures(&self) -> Vec<String> {
+        let describe = |(task, (since, cause)): (&LogTask, &(Instant, String))| {
+            let scope = match task {
+                LogTask::Sequencer => String::new(),
+                LogTask::TreeBuilder(shard) => format!(" of shard {shard}"),
+            };
+            (since.elapsed() > ERROR_GRACE_PERIOD).then(|| {
+                format!("the transparency log{scope} has stopped for {} s: {cause}", since.elapsed().as_secs())
+            })
+        };
+        self.0.lock().iter().filter_map(describe).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn task_is_reported_only_while_it_keeps_failing() {
+        let (failures, task) = (TaskFailures::default(), LogTask::TreeBuilder(ShardId(7)));
+        let failure = Err::<(), _>(LogError::Corrupt("a test".to_owned()));
+        failures.note_result(task, &failure);
+        assert_eq!(failures.list_failures(), [""; 0]);
+        tokio::time::advance(Duration::from_secs(6)).await;
+        failures.note_result(task, &failure);
+        let expected = "the transparency log of shard 7 has stopped for 6 s: the transparency log is corrupt: a test";
+        assert_eq!(failures.list_failures(), [expected]);
+        failures.note_result(task, &Ok(()));
+        assert_eq!(failures.list_failures(), [""; 0]);
     }
 }

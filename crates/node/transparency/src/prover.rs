@@ -219,6 +219,21 @@ impl Context {
         Ok(proofs)
     }
 
+    /// Returns the time of the latest rosters that the witnesses have cosigned.
+    pub async fn find_witnessed_roster_time(&self) -> Result<Option<i64>, LogError> {
+        let mut reader = LogReader::new(self, self.control.get_state());
+        let mut size = reader.state.transparency.get_attestations(AttestationKind::Cosignatures).get_log_position();
+        for _ in 0..MAX_ROSTER_SEARCH_ROUNDS {
+            let Some(index) = size.checked_sub(1) else { break };
+            let round = reader.read_round(index).await?;
+            if let Some(LogEntry::Roster(commitment)) = round.entries.last() {
+                return Ok(Some(commitment.time_ns));
+            }
+            size = round.start.get_size();
+        }
+        Ok(None)
+    }
+
     /// Caches the rounds that hold the entries at `indexes`. One by one, each would cost a round trip.
     async fn prefetch_rounds(&self, state: &Arc<ControlState>, mut indexes: Vec<u64>) {
         indexes.sort_unstable();

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_control_state::{History, RecordAddress, RecordLink};
+use cbb_format::limits::MAX_PAYLOAD_BYTES;
 use cbb_format::{DecodedSegment, RobotId, Segment, SequenceRange, ShardId, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, TrafficClass};
@@ -22,6 +23,17 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const CACHE_BYTES: usize = 64 << 20;
 /// About how much larger a decoded record is than its encoding, with the tree built from it.
 const DECODED_SIZE_FACTOR: usize = 4;
+/// A record that exceeds one payload is saved as entries of this type, and then their [`FragmentList`].
+const FRAGMENT_EVENT_TYPE: &str = "cbb.log.fragment.v1";
+const FRAGMENT_LIST_EVENT_TYPE: &str = "cbb.log.fragments.v1";
+const FRAGMENT_BYTES: usize = 2 << 20;
+
+/// Stands at the address of a record whose encoding is the concatenation of `fragments`.
+#[derive(Serialize, Deserialize)]
+struct FragmentList {
+    event_type: String,
+    fragments: Vec<RecordAddress>,
+}
 
 /// The content of one kind of record.
 pub(crate) trait RecordBody: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -84,16 +96,16 @@ pub(crate) fn start(context: &Arc<Context>) {
     });
 }
 
-/// Returns the record at `address` from its segment, and the length of its encoding.
-fn decode_record<T: RecordBody>(
+/// Returns the type and the payload of the entry at `address` from its segment.
+fn decode_entry(
     bytes: Bytes,
     address: RecordAddress,
-) -> Result<(Record<T>, u64), Box<dyn std::error::Error + Send + Sync>> {
+) -> Result<(String, Vec<u8>), Box<dyn std::error::Error + Send + Sync>> {
     let mut decoded = DecodedSegment::default();
     decoded.decode_unverified(&Segment::parse(bytes)?)?;
     let entry = decoded.iter_entries().find(|entry| entry.header.sequence == address.sequence);
     let entry = entry.ok_or("the segment lacks the entry")?;
-    Ok(decode_payload(entry.event_type, entry.payload.get_bytes().unwrap_or_default())?)
+    Ok((entry.event_type.to_owned(), entry.payload.get_bytes().unwrap_or_default().to_vec()))
 }
 
 pub(crate) fn decode_payload<T: RecordBody>(event_type: &str, payload: &[u8]) -> Result<(Record<T>, u64), String> {
@@ -116,11 +128,49 @@ impl Context {
     ) -> Result<RecordAddress, LogError> {
         let record = Record { history: history.clone(), body };
         let payload = postcard::to_stdvec(&record).expect("serialization to a Vec cannot fail");
-        let token = self.replica.save_recorder_entry(shard, T::EVENT_TYPE, &payload).await?;
-        let address = RecordAddress { shard, chain: token.chain, sequence: token.sequence };
+        let address = self.save_payload(shard, T::EVENT_TYPE, &payload).await?;
         self.stats.record_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
         self.cache.insert(address, Arc::new(record), payload.len() * DECODED_SIZE_FACTOR);
         Ok(address)
+    }
+
+    /// Saves a `payload` of any length.
+    async fn save_payload(&self, shard: ShardId, event_type: &str, payload: &[u8]) -> Result<RecordAddress, LogError> {
+        if payload.len() <= MAX_PAYLOAD_BYTES {
+            return self.save_entry(shard, event_type, payload).await;
+        }
+        let mut list = FragmentList { event_type: event_type.to_owned(), fragments: Vec::new() };
+        for fragment in payload.chunks(FRAGMENT_BYTES) {
+            list.fragments.push(self.save_entry(shard, FRAGMENT_EVENT_TYPE, fragment).await?);
+        }
+        let list = postcard::to_stdvec(&list).expect("serialization to a Vec cannot fail");
+        self.save_entry(shard, FRAGMENT_LIST_EVENT_TYPE, &list).await
+    }
+
+    async fn save_entry(&self, shard: ShardId, event_type: &str, payload: &[u8]) -> Result<RecordAddress, LogError> {
+        let token = self.replica.save_recorder_entry(shard, event_type, payload).await?;
+        Ok(RecordAddress { shard, chain: token.chain, sequence: token.sequence })
+    }
+
+    /// Returns the type and the payload that [`Self::save_payload`] saved at `address`.
+    async fn read_payload(&self, address: RecordAddress) -> Result<(String, Vec<u8>), LogError> {
+        let (event_type, payload) = self.read_entry(address).await?;
+        if event_type != FRAGMENT_LIST_EVENT_TYPE {
+            return Ok((event_type, payload));
+        }
+        let FragmentList { event_type, fragments } = postcard::from_bytes(&payload)
+            .map_err(|error| LogError::Corrupt(format!("the fragment list at {address:?}: {error}")))?;
+        let mut payload = Vec::new();
+        for fragment in fragments {
+            payload.extend(self.read_entry(fragment).await?.1);
+        }
+        Ok((event_type, payload))
+    }
+
+    async fn read_entry(&self, address: RecordAddress) -> Result<(String, Vec<u8>), LogError> {
+        let bytes = self.fetch_segment(address).await?;
+        let entry = self.platform.run_blocking(WorkClass::Query, move || decode_entry(bytes, address)).await;
+        entry.map_err(|error| LogError::Corrupt(format!("the entry at {address:?}: {error}")))
     }
 
     /// Returns the shard for the log's own records: preferably one of this node, and another after
@@ -137,8 +187,9 @@ impl Context {
         if let Some(Ok(record)) = cached.map(Arc::downcast) {
             return Ok(record);
         }
-        let bytes = self.fetch_segment(address).await?;
-        let decoded = self.platform.run_blocking(WorkClass::Query, move || decode_record::<T>(bytes, address)).await;
+        let (event_type, payload) = self.read_payload(address).await?;
+        let decode = move || decode_payload::<T>(&event_type, &payload);
+        let decoded = self.platform.run_blocking(WorkClass::Query, decode).await;
         let (record, encoded_length) =
             decoded.map_err(|error| LogError::Corrupt(format!("{} at {address:?}: {error}", T::EVENT_TYPE)))?;
         let record = Arc::new(record);

@@ -19,6 +19,7 @@ use serde_json::json;
 
 use crate::LogError;
 use crate::context::{Context, create_timer};
+use crate::outages::LogTask;
 use crate::records::RecordBody;
 use crate::rosters::{RosterLogger, RosterSource};
 
@@ -100,11 +101,14 @@ pub(crate) fn start(context: &Arc<Context>) {
             if !context.control.is_leader() {
                 // Releases the state that it compares against.
                 sequencer = Sequencer::default();
-            } else if let Some(shard) = context.choose_log_shard(failure_count)
-                && let Err(error) = append_round(&context, shard, &mut sequencer).await
-            {
-                failure_count += usize::from(matches!(error, LogError::Save(_)));
-                tracing::warn!(%error, "cannot extend the transparency log");
+                context.task_failures.clear_task(LogTask::Sequencer);
+            } else if let Some(shard) = context.choose_log_shard(failure_count) {
+                let result = append_round(&context, shard, &mut sequencer).await;
+                context.task_failures.note_result(LogTask::Sequencer, &result);
+                if let Err(error) = result {
+                    failure_count += usize::from(matches!(error, LogError::Save(_)));
+                    tracing::warn!(%error, "cannot extend the transparency log");
+                }
             }
         }
     });

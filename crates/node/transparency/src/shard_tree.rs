@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use cbb_format::{ChainId, NameHash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Summary};
+use cbb_format::{ChainId, NameHash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Summary, SummaryFlags};
 use cbb_merkle::merkle::MerkleTree;
 use cbb_merkle::{Hash, RangeLeaf, ShardRoot};
 use serde::{Deserialize, Serialize};
@@ -147,12 +147,14 @@ impl ShardTree {
 /// Merges consecutive segments into leaves, whose `seal_digest` is still zero. A leaf ends wherever
 /// the zone or the boot changes, so that the log binds the seal that ends each zone interval. Where `held`
 /// has a fork, each segment is a leaf, because an exporter finds the end of a leaf by sequence alone.
+/// So is each tombstone: no hash path leads from a kept entry to the end of expired ones.
 pub(crate) fn merge_segments(summaries: &[Summary], held: &BranchLevels) -> Vec<StreamLeaf> {
     let mut leaves: Vec<StreamLeaf> = Vec::new();
     let mut open_leaf: Option<(&Summary, &Summary)> = None;
     for summary in summaries {
         let continued_leaf = open_leaf.filter(|(first, last)| {
             last.range.is_continued_by(&summary.range)
+                && ![*last, summary].iter().any(|it| it.flags.intersects(SummaryFlags::EXPIRED))
                 && !held.has_fork_in(SequenceRange::new(last.range.sequences.first, summary.range.sequences.last))
                 && summary.zones[..] == [NameHash::new(&last.last_zone)]
                 && summary.last.boot == first.first.boot

@@ -45,6 +45,7 @@ impl Transparency {
             relog_requests: Default::default(),
             witness_outage_start: Default::default(),
             outages: Default::default(),
+            task_failures: Default::default(),
             stats: Default::default(),
             tasks: Default::default(),
         });
@@ -73,6 +74,11 @@ impl Transparency {
         let request = ProofRequest { site: Default::default(), window_end_ns: time_ns, ranges: Vec::new(), timeout };
         let state = self.0.wait_until_logged(&request, tokio::time::Instant::now() + timeout).await;
         state.is_ok_and(|state| state.transparency.roster_round.is_some_and(|round| round.time_ns >= time_ns))
+    }
+
+    /// Returns the time of the latest rosters that the witnesses have cosigned.
+    pub async fn find_witnessed_roster_time(&self) -> Result<Option<i64>, LogError> {
+        self.0.find_witnessed_roster_time().await
     }
 
     /// Returns the entries of the leaves that overlap `range`, which was logged at about `time_ns`.
@@ -120,12 +126,13 @@ impl Transparency {
         self.0.unlogged_counts.lock().values().sum()
     }
 
-    /// Describes each witness or timestamp authority that fails, if this node is the leader.
+    /// Describes each witness or timestamp authority that fails, if this node is the leader, and each task
+    /// of this node that keeps data from being attested.
     pub fn list_attestation_failures(&self) -> Vec<String> {
         let control = &self.0.control;
         let failures =
             control.is_leader().then(|| self.0.outages.list_failures(&control.get_state().transparency.settings));
-        failures.unwrap_or_default()
+        [failures.unwrap_or_default(), self.0.task_failures.list_failures()].concat()
     }
 
     /// Returns the counters.

@@ -17,6 +17,7 @@ use futures::{StreamExt, stream};
 
 use crate::LogError;
 use crate::context::{Context, create_timer};
+use crate::outages::LogTask;
 use crate::relog::StreamRanges;
 use crate::sequencer::Submission;
 use crate::shard_tree::{BranchLevels, ShardTree, StreamLeaf, StreamLeaves, merge_segments};
@@ -28,7 +29,7 @@ const TREE_INTERVAL: Duration = Duration::from_secs(2);
 const TAKEOVER_DELAY: Duration = Duration::from_secs(6);
 const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(250);
 const PRIMARY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Bounds the size of a record. A shard with more work builds the next tree without a pause.
+/// A tree takes no further stream once it has this many. A shard with more work builds the next without a pause.
 const MAX_TREE_LEAVES: usize = 16_384;
 /// A tree takes a round of the log whatever its size, so this sets how fast one robot's backlog is logged.
 const MAX_RECORDS_PER_STREAM: usize = 2048;
@@ -85,7 +86,9 @@ impl TreeBuilder {
         let mut timer = create_timer(TREE_INTERVAL);
         loop {
             timer.tick().await;
-            match self.log_saved_ranges().await {
+            let result = self.log_saved_ranges().await;
+            self.context.task_failures.note_result(LogTask::TreeBuilder(self.shard), &result);
+            match result {
                 Ok(true) => {
                     timer.reset_immediately();
                     continue;
@@ -99,6 +102,7 @@ impl TreeBuilder {
                 break;
             }
         }
+        self.context.task_failures.clear_task(LogTask::TreeBuilder(self.shard));
         self.context.unlogged_counts.lock().remove(&self.shard);
     }
 

@@ -162,7 +162,8 @@ impl Roster {
             if added_chains.any(|chain| chain.registered_at < window.to) {
                 return Err(format!("robot {name:?} has a backdated chain that the logged roster lacks"));
             }
-            let logged_count = logged.unwrap_or(&unlogged).fixed_locations.len();
+            // A robot that the roster lacks was not in the site, so its locations decide nothing.
+            let logged_count = logged.map_or(usize::MAX, |logged| logged.fixed_locations.len());
             if record.fixed_locations.iter().skip(logged_count).any(|location| location.since < window.to) {
                 return Err(format!("robot {name:?} has a backdated fixed location that the logged roster lacks"));
             }

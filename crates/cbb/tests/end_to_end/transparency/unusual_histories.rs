@@ -1,0 +1,147 @@
+//! Exports of unusual histories, which must verify.
+
+use cbb_api::robots::{EnrollRobots, NewRobot, RobotKeys};
+use cbb_format::{ChainId, Compression, SealBody, SegmentBuilder, SigningKey, TimeInterval};
+
+use super::*;
+use crate::ingest::raw_robot::RawRobot;
+
+const OPEN_SELECTION: &str = "--site plant --from 2020-01-01T00:00:00Z --to 2200-01-01T00:00:00Z";
+
+/// Exports `selection` once, and returns the verifier's output.
+async fn export_once(cluster: &TestCluster, selection: &str) -> Value {
+    save_trust_root(cluster, "root.json").await;
+    cluster.run(&format!("export {selection} --output once.cbb")).await.assert_success();
+    verify_bundle(cluster, "once.cbb", "root.json").await.parse_json()
+}
+
+async fn wait_for_leaves(cluster: &TestCluster, min_count: u64) {
+    wait_until("the log has the leaves", async || {
+        let entries = cluster.run("log entries").await.parse_json_lines();
+        let leaf_count: u64 = entries.iter().filter_map(|entry| entry["content"]["leaf_count"].as_u64()).sum();
+        (leaf_count >= min_count).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn log_continues_after_a_tree_that_exceeds_one_payload() {
+    const BURST_COUNT: usize = 1300;
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    tokio::join!(enroll_robot(&cluster, "cart"), enroll_robot(&cluster, "door"));
+    // A restarted node does not vote while another is down, so the log pauses and recording continues.
+    cluster.nodes.kill_node(1).await.unwrap();
+    cluster.nodes.kill_node(2).await.unwrap();
+    cluster.nodes.start_node(1).await.unwrap();
+    let events = ["a", "b"].map(|letter| json!({"type": "tick", "zone": letter.repeat(255)}).to_string() + "\n");
+    let burst = events.concat().repeat(8) + "{\"command\": \"flush\"}\n";
+    run_agent(&cluster, "cart", "--drain-timeout 150", &burst.repeat(BURST_COUNT)).await.assert_success();
+    // A builder that waits with an earlier tree would split the leaves.
+    for index in 0..3 {
+        _ = cluster.nodes.kill_node(index).await;
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    cluster.nodes.wait_until_ready().await.unwrap();
+
+    let selection = record_event(&cluster, "door").await;
+    export_until(&cluster, &format!("{selection} --robot door"), "door.cbb", "witnessed_before").await;
+    let document = export_until(&cluster, &selection, "all.cbb", "witnessed_before").await;
+    assert_eq!(document["event_count"], 16 * BURST_COUNT + 1);
+}
+
+/// Returns `bytes` with another seal of its last entry.
+fn seal_again(bytes: Bytes, key: &SigningKey) -> Bytes {
+    let (segment, mut decoded) = (Segment::parse(bytes).unwrap(), DecodedSegment::default());
+    decoded.decode(&segment).unwrap();
+    let mut builder = SegmentBuilder::new(segment.chain, segment.sequences.first, segment.previous_hash);
+    decoded.iter_entries().for_each(|entry| builder.push_entry(&entry));
+    builder.push_seal(
+        &SealBody {
+            time_estimate: Some(TimeInterval { earliest: 0, latest: i64::MAX }),
+            ..segment.seals[0].body.clone()
+        }
+        .sign(key),
+    );
+    builder.finish(Compression::default())
+}
+
+#[tokio::test]
+async fn export_that_ends_at_an_entry_with_two_seals_verifies() {
+    let cluster = TestCluster::start().await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    robot.record_events(3, "");
+    let mut connection = robot.connect(0).await;
+    connection.upload_all(&[robot.genesis_segment.clone(), robot.build_segment(5, 5)]).await;
+    wait_for_leaves(&cluster, 2).await;
+    connection.upload(seal_again(robot.build_segment(2, 5), &robot.key)).await.unwrap();
+    // The first export can precede the leaf of the second segment.
+    assert_eq!(export_once(&cluster, OPEN_SELECTION).await["authentic"], true);
+    wait_for_leaves(&cluster, 3).await;
+    assert_eq!(export_once(&cluster, OPEN_SELECTION).await["ranges"][0]["last_sequence"], 5);
+}
+
+#[tokio::test]
+async fn export_that_cites_a_located_machine_of_another_site_verifies() {
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    for command_line in
+        ["site create yard", "robot enroll gate --site yard --robot-dir gate", "robot locate gate --zone entrance"]
+    {
+        cluster.run(command_line).await.assert_success();
+    }
+    let start = Timestamp::now();
+    let [mut gate, mut cart] = ["gate", "cart"].map(|robot| RunningAgent::start(&cluster, robot, ""));
+    let receipt = gate.save_event(json!({"type": "open"})).await;
+    cart.save_event(json!({"type": "drive", "citations": [receipt["token"]]})).await;
+    export_until(&cluster, &select_since(start), "cited.cbb", "witnessed_before").await;
+    let answer = run_query(&cluster, "--bundle cited.cbb --trust-root root.json").await;
+    assert_eq!(list_field(&answer["events"], "type"), ["open", "drive"]);
+}
+
+#[tokio::test]
+async fn export_of_an_open_window_without_entries_verifies() {
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    wait_for_attestation(&cluster, "witnessed_size").await;
+    assert_eq!(list_field(&export_once(&cluster, OPEN_SELECTION).await["incomplete"], "robot"), ["cart"]);
+}
+
+#[tokio::test]
+async fn window_before_a_backdated_enrolment_is_exported_during_a_witness_outage() {
+    let cluster = TestCluster::start().await;
+    let mut witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    let (start, selection) = (Timestamp::now(), select_since(Timestamp::now()));
+    export_once(&cluster, &selection).await;
+    let robot = NewRobot {
+        name: "late".into(),
+        site: "plant".into(),
+        keys: RobotKeys { public_key: SigningKey::from_seed([1; 32]).get_public_key(), chain: ChainId([1; 32]) },
+        in_service_from_ns: Some(start.as_nanosecond() as i64),
+        events_per_second: None,
+    };
+    let request = cbb_api::Request::post("/v1/robots", &EnrollRobots { robots: vec![robot], replace: false });
+    cluster.nodes.client().fetch_bytes(&request).await.unwrap();
+    export_once(&cluster, &selection).await;
+
+    witness.kill().await.unwrap();
+    assert_eq!(list_field(&export_once(&cluster, &selection).await["incomplete"], "robot"), ["cart", "late"]);
+}
+
+#[tokio::test]
+async fn earlier_window_verifies_after_a_witness_gets_a_new_key_under_its_name() {
+    let cluster = TestCluster::start().await;
+    let mut witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    let selection = record_event(&cluster, "cart").await;
+    export_until(&cluster, &selection, "old-key.cbb", "witnessed_before").await;
+    witness.kill().await.unwrap();
+    std::fs::remove_dir_all(cluster.get_path("insurer")).unwrap();
+    cluster.run("log remove-witness insurer").await.assert_success();
+    let _witness = start_witness(&cluster, "insurer").await;
+    export_until(&cluster, &selection, "new-key.cbb", "witnessed_before").await;
+    verify_bundle(&cluster, "old-key.cbb", "root.json").await.assert_error(1, "witness");
+}
