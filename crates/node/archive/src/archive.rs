@@ -124,6 +124,10 @@ impl ColdTier for Context {
         Ok(bytes)
     }
 
+    async fn has_object(&self, object: &ObjectName) -> Result<bool, StoreError> {
+        Ok(self.objects.confirm_object(object).await?)
+    }
+
     fn decode_block(&self, bytes: &Bytes) -> Result<Vec<StoredRecord>, FormatError> {
         self.codec.decode_block(bytes)
     }

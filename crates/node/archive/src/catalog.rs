@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cbb_format::{RobotId, ShardId};
-use cbb_storage::cold::{Extent, ObjectName};
+pub(crate) use cbb_storage::cold::ExtentId;
+use cbb_storage::cold::{Extent, ImportBatch, ObjectName};
 use cbb_storage::{DamageKind, DamageReport};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -26,8 +27,8 @@ pub(crate) const COPY_PREFIXES: [&str; 2] = ["catalog", "mirror"];
 pub(crate) const MAX_CONCURRENT_READS: usize = 16;
 const MAX_EXTENTS_PER_IMPORT: usize = 50_000;
 
-/// An object's id, and the offset of an extent in it.
-pub(crate) type ExtentId = (u64, u64);
+/// Stored with the position. Releases that stored none could put two branches of a fork on one, so their index is checked.
+const IMPORT_VERSION: u32 = 1;
 
 pub(crate) fn get_extent_id(extent: &Extent) -> ExtentId {
     (parse_object_id(&extent.object.path).unwrap_or_default(), extent.get_offset())
@@ -94,11 +95,11 @@ impl Context {
     }
 
     /// Whether the stored position was reached since the latest restore. An earlier one has passed the
-    /// extents of robots that the cluster did not know then. The restoration's id follows the position.
+    /// extents of robots that the cluster did not know then. The restoration's id and [`IMPORT_VERSION`] follow the position.
     pub fn is_position_current(&self) -> bool {
         self.store.get_import_checkpoint().position.is_some_and(|bytes| {
-            let stored = postcard::from_bytes::<(Position, Option<u64>)>(&bytes).ok();
-            stored.and_then(|(_, restoration_id)| restoration_id) == self.cluster.get_restoration_id()
+            postcard::from_bytes::<(Position, Option<u64>, u32)>(&bytes)
+                .is_ok_and(|(_, id, version)| (id, version) == (self.cluster.get_restoration_id(), IMPORT_VERSION))
         })
     }
 
@@ -187,30 +188,33 @@ impl Context {
         Ok(())
     }
 
-    /// Returns the extents of `entry` that `shard` needs. It skips those that would replace this node's copy
-    /// by a missing object, and notes them in `position`.
-    async fn select_extents(
+    /// Returns the batch of `extents`, without those that are `replaced` and deleted. It also skips those that
+    /// would replace this node's copy by a missing object, and notes them in `position`.
+    async fn create_batch(
         &self,
-        shard: &ShardView,
-        entry: CatalogEntry,
+        mut extents: Vec<Extent>,
+        replaced: &BTreeSet<ExtentId>,
         position: &mut Position,
-    ) -> Result<Vec<Extent>, ArchiveError> {
-        let mut extents = entry.extents;
-        extents.retain(|extent| shard.robots.binary_search(&extent.summary.stream.robot).is_ok());
+    ) -> Result<ImportBatch, ArchiveError> {
         // A private object is deleted as soon as this node's index no longer refers to it.
-        let must_exist = |extent: &&Extent| !self.is_shared || self.store.has_lower_generation(extent);
-        let objects: BTreeSet<_> = extents.iter().filter(must_exist).map(|extent| extent.object.clone()).collect();
-        let find_missing = |object: Arc<ObjectName>| async move {
+        let get_required_object = |extent: &Extent| match !self.is_shared || self.store.has_lower_generation(extent) {
             // A lifecycle rule may remove any version but the current one.
-            let exists = self.objects.has_object(&ObjectName::new_current(&object.path)).await?;
-            Ok::<_, ArchiveError>((!exists).then_some(object))
+            true => Some(Arc::new(ObjectName::new_current(&extent.object.path))),
+            false => replaced.contains(&get_extent_id(extent)).then(|| extent.object.clone()),
         };
+        let find_missing = |object: Arc<ObjectName>| async move {
+            Ok::<_, ArchiveError>((!self.objects.confirm_object(&object).await?).then(|| object.path.clone()))
+        };
+        let objects: BTreeSet<_> = extents.iter().filter_map(get_required_object).collect();
         let checks: Vec<_> = objects.into_iter().map(find_missing).collect();
-        let missing: BTreeSet<_> = stream::iter(checks).buffered(MAX_CONCURRENT_READS).try_collect().await?;
-        for extent in extents.extract_if(.., |extent| missing.contains(&Some(extent.object.clone()))) {
-            position.skipped_generation = position.skipped_generation.max(extent.generation);
+        let missing: Vec<_> = stream::iter(checks).buffered(MAX_CONCURRENT_READS).try_collect().await?;
+        let missing: BTreeSet<_> = missing.into_iter().flatten().collect();
+        for extent in extents.extract_if(.., |extent| missing.contains(&extent.object.path)) {
+            if !replaced.contains(&get_extent_id(&extent)) {
+                position.skipped_generation = position.skipped_generation.max(extent.generation);
+            }
         }
-        Ok(extents)
+        Ok(ImportBatch { extents, replaced: replaced.clone(), checked_robots: Vec::new() })
     }
 
     /// Imports the new entries of this node's shards, and all entries of those with `restarted_robots`.
@@ -223,14 +227,15 @@ impl Context {
         let checkpoint = self.store.get_import_checkpoint();
         let (restoration_id, is_current) = (self.cluster.get_restoration_id(), self.is_position_current());
         let encode = |position: &Position| -> Bytes {
-            postcard::to_stdvec(&(position, restoration_id)).expect("serialization to a Vec cannot fail").into()
+            postcard::to_stdvec(&(position, restoration_id, IMPORT_VERSION))
+                .expect("serialization to a Vec cannot fail")
+                .into()
         };
         let (shards, mut position) = (self.cluster.list_shards(), self.get_position());
-        position.cursors.retain(|(id, _), _| {
-            let is_restarted =
-                |shard: &ShardView| restarted_robots.iter().any(|robot| shard.robots.binary_search(robot).is_ok());
-            is_current && shards.iter().any(|shard| shard.id == *id && !is_restarted(shard))
-        });
+        let is_restarted = |shard: &ShardView| {
+            !is_current || restarted_robots.iter().any(|robot| shard.robots.binary_search(robot).is_ok())
+        };
+        position.cursors.retain(|(id, _), _| shards.iter().any(|shard| shard.id == *id && !is_restarted(shard)));
         let (mut listings, forgotten) = (Vec::new(), self.list_forgotten_shards().await?);
         // A store that starts from nothing has only the objects to tell that the catalogue is incomplete.
         let mut unnamed_objects = match self.is_shared && checkpoint.position.is_none() {
@@ -252,28 +257,40 @@ impl Context {
                 });
             }
         }
-        let listings: Vec<_> = stream::iter(listings).buffered(MAX_CONCURRENT_READS).collect().await;
-        let mut extents = Vec::new();
-        for listing in listings {
-            let (shard, source, names) = listing?;
+        let listings: Vec<_> = stream::iter(listings).buffered(MAX_CONCURRENT_READS).try_collect().await?;
+        let (mut extents, mut replaced, mut has_all_replaced) = (Vec::new(), BTreeSet::new(), false);
+        for (shard, source, names) in listings.clone() {
             let mut entries = self.read_entries(source, names);
             while let Some((name, entry)) = entries.next().await {
                 let entry = self.skip_damage(entry)?;
                 entry.extents.iter().for_each(|extent| drop(unnamed_objects.remove(&get_extent_id(extent).0)));
-                extents.extend(self.select_extents(shard, entry, &mut position).await?);
+                let is_needed = |extent: &Extent| shard.robots.binary_search(&extent.summary.stream.robot).is_ok();
+                extents.extend(entry.extents.into_iter().filter(is_needed));
+                replaced.extend(entry.replaced);
                 position.cursors.entry((shard.id, source)).or_default().advance(name);
                 position.is_shared = Some(self.is_shared);
                 if extents.len() >= MAX_EXTENTS_PER_IMPORT {
+                    if !std::mem::replace(&mut has_all_replaced, true) {
+                        for (_, source, names) in &listings {
+                            let mut entries = self.read_entries(*source, names.clone());
+                            while let Some((_, entry)) = entries.next().await {
+                                replaced.extend(self.skip_damage(entry)?.replaced);
+                            }
+                        }
+                    }
+                    let batch = self.create_batch(std::mem::take(&mut extents), &replaced, &mut position).await?;
                     // A store without a position has not caught up, so the first is stored only at the end.
                     let bytes = is_current.then(|| encode(&position));
-                    self.store.import_extents(std::mem::take(&mut extents), checkpoint.advance(bytes)).await?;
+                    self.store.import_extents(batch, checkpoint.advance(bytes)).await?;
                 }
             }
         }
+        let mut batch = self.create_batch(extents, &replaced, &mut position).await?;
+        batch.checked_robots = shards.iter().filter(|it| is_restarted(it)).flat_map(|it| it.robots.clone()).collect();
         let completeness = self.check_unnamed_objects(&shards, unnamed_objects).await;
         let bytes = completeness.is_ok().then(|| encode(&position));
-        if !extents.is_empty() || bytes != checkpoint.position {
-            self.store.import_extents(extents, checkpoint.advance(bytes)).await?;
+        if !batch.extents.is_empty() || !batch.checked_robots.is_empty() || bytes != checkpoint.position {
+            self.store.import_extents(batch, checkpoint.advance(bytes)).await?;
         }
         completeness
     }

@@ -106,7 +106,11 @@ impl Context {
     /// Deletes the objects of `relatives` of which every extent is replaced.
     /// An object that no entry names is kept, because its entry may have been lost.
     pub async fn collect_shared_garbage(&self, relatives: &[ShardId]) -> Result<u64, ArchiveError> {
-        let ObjectUsage { replaced, needed, cursors, .. } = self.read_object_usage(relatives).await?;
+        let ObjectUsage { replaced, mut needed, cursors, .. } = self.read_object_usage(relatives).await?;
+        // The index has compared the hashes and found the replacement's object, which a declaration does not show.
+        for shard in self.cluster.list_shards().iter().filter(|it| !replaced.is_empty() && relatives.contains(&it.id)) {
+            needed.extend(self.list_shard_extents(shard).await?.iter().map(|extent| get_extent_id(extent).0));
+        }
         let mut deleted_count = 0;
         for &shard in cursors.keys() {
             let is_garbage = |id| replaced.contains(&id) && !needed.contains(&id);

@@ -28,6 +28,7 @@ mod repair;
 mod retention;
 mod salts;
 mod scrub;
+mod unit_reader;
 mod writer;
 
 pub use archive::{Archive, ArchiveOptions, ArchiveStats, PassReport};

@@ -175,6 +175,11 @@ impl Objects {
         Ok(self.get_metadata(object).await?.is_some())
     }
 
+    /// Like [`Objects::has_object`], and fails if the object is absent from a backend that is not the cluster's archive.
+    pub async fn confirm_object(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
+        if self.has_object(object).await? { Ok(true) } else { self.check_location().await.map(|()| false) }
+    }
+
     /// Whether reads of `object` return its current version.
     pub async fn is_current_version(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
         if self.resolve_version(object).version.is_none() {

@@ -14,10 +14,9 @@ use crate::catalog::{ExtentId, get_extent_id};
 use crate::garbage::ObjectUsage;
 use crate::receipts::LaterReceipts;
 use crate::retention::{StreamPlan, create_tombstone};
+use crate::unit_reader::UnitCursor;
 use crate::{ArchiveError, ExpiryCounts, RetentionPlan, ShardView};
 
-/// The stored bytes that one job encodes.
-const PAGE_BYTES: usize = 4 << 20;
 /// A leaf is one segment, or up to 2.5 s of them. This covers 100,000 entries a second.
 const MAX_LEAF_ENTRIES: u64 = 1 << 18;
 
@@ -44,9 +43,9 @@ pub(crate) struct Rewrites {
 
 /// A range of one branch that is written with one generation.
 pub(crate) struct Unit {
-    stream: StreamKey,
-    branch: u32,
-    sequences: SequenceRange,
+    pub stream: StreamKey,
+    pub branch: u32,
+    pub sequences: SequenceRange,
     pub generation: u32,
     pub replaced: Vec<ExtentId>,
     pub plan: Option<Arc<StreamPlan>>,
@@ -62,6 +61,8 @@ pub(crate) struct Unit {
 pub(crate) struct Page {
     pub unit: Arc<Unit>,
     pub records: Vec<StoredRecord>,
+    /// [`Unit::proof_sequences`], and the entries that the proofs of its unexpired records need.
+    pub proof_sequences: SequenceSet,
     pub counts: ExpiryCounts,
     pub is_last: bool,
 }
@@ -208,6 +209,8 @@ impl Context {
             SequenceRange::new(sequences.first.saturating_sub(MAX_LEAF_ENTRIES), sequences.last + MAX_LEAF_ENTRIES);
         let held = [&plan.held.payloads, &plan.held.headers].into_iter().flat_map(SequenceSet::get_ranges);
         let held_ends = held.map(|range| range.last);
+        // An entry that arrived after its successors expires after them.
+        let held_ends = held_ends.chain(plan.expired.get_ranges().iter().filter_map(|run| run.first.checked_sub(1)));
         let held_ends: Vec<u64> = held_ends.filter(|sequence| nearby.contains(*sequence)).collect();
         let has_kept_entry = move |summary: &Summary| {
             summary.flags.intersects(SummaryFlags::RETAINED)
@@ -226,7 +229,7 @@ impl Context {
     }
 
     /// Returns the tombstone of a whole extent, with the first and the last anchor from its index.
-    async fn delete_extent(&self, unit: Arc<Unit>, mut summary: Summary) -> Result<Page, ArchiveError> {
+    pub async fn delete_extent(&self, unit: Arc<Unit>, mut summary: Summary) -> Result<Page, ArchiveError> {
         let first = self.store.find_first_anchor_block(&unit.stream, unit.sequences, Timestamp::MIN).await?;
         let last = self.store.find_last_anchor_block(&unit.stream, unit.sequences).await?;
         summary.anchors = first.into_iter().chain(last).flat_map(|block| block.anchors).collect();
@@ -238,31 +241,13 @@ impl Context {
             payload_bytes: summary.payload_bytes,
             ..ExpiryCounts::default()
         };
-        Ok(Page { unit, records: vec![create_tombstone(summary)], counts, is_last: true })
-    }
-
-    /// Reads the page of `unit` from `first` on, and returns where the next one starts.
-    async fn read_page(&self, unit: Arc<Unit>, first: u64) -> Result<(Page, Option<u64>), ArchiveError> {
-        if let Some(summary) = unit.deleted.clone() {
-            return Ok((self.delete_extent(unit, summary).await?, None));
-        }
-        let sequences = SequenceRange { first, ..unit.sequences };
-        let _permit =
-            self.platform.scheduler.transfers.acquire((cbb_platform::WorkClass::Background, 0), PAGE_BYTES).await;
-        let mut records = (self.store.read_branch(&unit.stream, unit.branch, sequences, PAGE_BYTES).await?).records;
-        let mut next = first;
-        records.retain(|record| {
-            let range = record.get_summary().range.sequences;
-            let is_needed = range.contains(next);
-            next = if is_needed { range.last + 1 } else { next };
-            is_needed
-        });
-        if records.is_empty() {
-            let reason = format!("sequence={first} of {:?} was lost during the pass", unit.stream);
-            return Err(cbb_storage::StoreError::Corrupt { reason }.into());
-        }
-        let next = (next <= sequences.last).then_some(next);
-        Ok((Page { unit, records, counts: ExpiryCounts::default(), is_last: next.is_none() }, next))
+        Ok(Page {
+            unit,
+            records: vec![create_tombstone(summary)],
+            proof_sequences: SequenceSet::default(),
+            counts,
+            is_last: true,
+        })
     }
 
     pub fn read_pages<'a>(
@@ -273,11 +258,11 @@ impl Context {
     ) -> impl Stream<Item = Result<Page, ArchiveError>> + Send + 'a {
         let read_unit = move |unit: Unit| {
             let unit = Arc::new(unit);
-            stream::try_unfold(Some(unit.sequences.first), move |first| {
+            stream::try_unfold(Some(UnitCursor::new(&unit)), move |cursor| {
                 let unit = unit.clone();
                 async move {
-                    match first {
-                        Some(first) => self.read_page(unit, first).await.map(Some),
+                    match cursor {
+                        Some(cursor) => self.read_page(unit, cursor).await.map(Some),
                         None => Ok(None),
                     }
                 }

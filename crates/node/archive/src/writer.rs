@@ -17,6 +17,7 @@ use crate::orphans::{COMMIT_TIMEOUT_NS, UploadMarker};
 use crate::pass::{Page, Pass};
 use crate::receipts::encode_date;
 use crate::salts::{CONCEALED_SEEDS_TAG, conceal_seeds};
+use crate::unit_reader::count_run_ends;
 use crate::{ArchiveError, ExpiryBatch, ExpiryCounts, PassReport, ShardView};
 
 const MAX_CONCURRENT_JOBS: usize = 4;
@@ -51,19 +52,25 @@ impl Context {
         let encode = move |mut page: Page| {
             let mut records = std::mem::take(&mut page.records);
             let (unit, mut latest_receipt) = (&page.unit, None);
+            let run_ends = count_run_ends(records.iter().map(|record| record.get_summary().range));
             if let Some(plan) = &unit.plan {
                 let receipts = plan.list_receipts(&records, unit.receipt);
                 latest_receipt = receipts.iter().copied().max();
                 if unit.deleted.is_none() {
                     (records, page.counts) =
-                        plan.expire_records(records, receipts, &unit.proof_sequences, codec.digest_secret);
+                        plan.expire_records(records, receipts, &page.proof_sequences, codec.digest_secret);
                 }
             }
             if is_dry_run {
                 return Ok(EncodedPage { page, latest_receipt, blocks: Vec::new() });
             }
             conceal_seeds(&mut records, codec.digest_secret);
-            Ok(EncodedPage { page, latest_receipt, blocks: codec.encode_records(records) })
+            let blocks = codec.encode_records(records);
+            if count_run_ends(blocks.iter().map(|block| block.get_summary().range)) != run_ends {
+                let reason = format!("the rewrite of sequences {} of {:?} lacks entries", unit.sequences, unit.stream);
+                return Err(cbb_storage::StoreError::Corrupt { reason }.into());
+            }
+            Ok(EncodedPage { page, latest_receipt, blocks })
         };
         let rewrites = self.plan_rewrites(shard, pass).await?;
         let mut pages = (self.read_pages(shard, pass, &rewrites))

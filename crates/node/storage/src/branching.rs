@@ -44,13 +44,13 @@ pub(crate) enum Agreement {
     Equal,
     /// A hash has expired, and so has what it would be compared with.
     Expired,
-    /// A hash has expired, and the other entries arrived later. They are kept on another branch.
+    /// A hash is unreadable, or it has expired and the other entries arrived later. They are kept on another branch.
     Unknown,
     Different,
 }
 
 impl Agreement {
-    fn from_hashes(left: Hash, right: Hash) -> Self {
+    pub fn from_hashes(left: Hash, right: Hash) -> Self {
         if left == right { Self::Equal } else { Self::Different }
     }
 }
@@ -73,7 +73,7 @@ fn compare_with_tombstone(tombstone: &Summary, other: &StoredRecord) -> Agreemen
 }
 
 /// Compares two records by their summaries, if the one that ends later is a tombstone that overlaps the other.
-fn compare_expired(left: &StoredRecord, right: &StoredRecord) -> Option<Agreement> {
+pub(crate) fn compare_expired(left: &StoredRecord, right: &StoredRecord) -> Option<Agreement> {
     [(left, right), (right, left)].into_iter().find_map(|(outer, inner)| {
         let (sequences, last) = (outer.get_summary().range.sequences, inner.get_summary().range.sequences.last);
         (outer.is_tombstone() && sequences.contains(last)).then(|| compare_with_tombstone(outer.get_summary(), inner))
@@ -103,8 +103,8 @@ impl<'a> Candidate<'a> {
 /// The comparison without which no decision is possible.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct MissingComparison {
-    branch: Branch,
-    sequence: u64,
+    pub branch: Branch,
+    pub sequence: u64,
     /// The hash at `sequence`, if the held range ends there.
     held_hash: Option<Hash>,
 }
@@ -276,7 +276,8 @@ async fn read_accepted_hash(
     ignore_damage(hash)
 }
 
-/// Makes the `missing` comparison. Returns nothing if the held range has been lost meanwhile.
+/// Makes the `missing` comparison. Returns nothing if the held range has been lost meanwhile, or if
+/// an extent cannot be compared by hash.
 async fn compare_interior(
     reader: &Reader,
     candidate: Candidate<'_>,
@@ -286,10 +287,9 @@ async fn compare_interior(
     let is_holder = |other: &&Entry| {
         other.get_layer().is_some_and(|layer| layer.branch == branch) && other.get_sequences().contains(sequence)
     };
-    let (pending, if_unreadable) = match candidate {
-        Candidate::Record(_) => (None, None),
-        // The catalogue still names the objects that retention has deleted.
-        Candidate::Extent { earlier, .. } => (earlier.iter().rfind(is_holder), Some(Agreement::Expired)),
+    let pending = match candidate {
+        Candidate::Record(_) => None,
+        Candidate::Extent { earlier, .. } => earlier.iter().rfind(is_holder),
     };
     let pending = pending.map(|entry| Candidate::Extent { entry, earlier: &[] });
     let held_hash = match (held_hash, pending) {
@@ -297,21 +297,29 @@ async fn compare_interior(
         (None, Some(pending)) => read_candidate_hash(reader, pending, sequence).await?,
         (None, None) => match read_accepted_hash(reader, stream, branch, sequence).await? {
             Some(hash) => hash,
-            None => return Ok(if_unreadable),
+            None => return Ok(None),
         },
     };
     if let Some((left, right)) = read_candidate_hash(reader, candidate, sequence).await?.zip(held_hash) {
         return Ok(Some(Agreement::from_hashes(left, right)));
     }
-    let held = match pending {
-        Some(pending) => read_candidate(reader, pending, sequence).await?,
-        None => {
-            reader.tables.wait_for_queued_records().await?;
-            ignore_damage(read_held_record(reader, stream, branch, sequence).await)?
-        }
-    };
-    let records = held.zip(read_candidate(reader, candidate, sequence).await?);
-    Ok(records.and_then(|(held, record)| compare_expired(&held, &record)).or(if_unreadable))
+    let Candidate::Record(record) = candidate else { return Ok(None) };
+    reader.tables.wait_for_queued_records().await?;
+    let held = ignore_damage(read_held_record(reader, stream, branch, sequence).await)?;
+    Ok(held.and_then(|held| compare_expired(&held, record)))
+}
+
+/// Whether `inner` ends with an entry of `outer` or with its predecessor, or has expired with it.
+pub(crate) async fn is_ancestor(
+    reader: &Reader,
+    inner: &StoredRecord,
+    outer: &StoredRecord,
+) -> Result<bool, StoreError> {
+    let range = inner.get_summary().range;
+    Ok(match compute_hashes(reader, outer).await?.get(&range.sequences.last) {
+        Some(hash) => *hash == range.last_hash,
+        None => compare_expired(outer, inner) == Some(Agreement::Expired),
+    })
 }
 
 /// Reads the hashes that [`choose_branch`] needs, and passes its decision to `apply` without releasing the

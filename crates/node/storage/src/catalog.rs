@@ -90,14 +90,22 @@ impl Manifest {
         (directory.file_system.replace_file(&path, &bytes)).map_err(|error| StoreError::from_write(&path, error))
     }
 
+    /// Whether the file or the robot of `entry` has been removed.
+    pub fn is_removed(&self, entry: &Entry) -> bool {
+        entry.get_owner().is_some_and(|file| {
+            !self.files.contains_key(&file)
+                || self.removed_robots.get(&entry.summary.stream.robot).is_some_and(|last| file <= *last)
+        })
+    }
+
+    /// Whether a read of the block or extent of `entry` has failed.
+    pub fn is_damaged(&self, entry: &Entry) -> bool {
+        entry.target != Target::Page && self.damaged_blocks.contains(&(entry.location.file, entry.location.offset))
+    }
+
     /// Whether `entry` points to something that has been neither removed nor found damaged.
     pub fn is_present(&self, entry: &Entry) -> bool {
-        let (Some(file), location) = (entry.get_owner(), entry.location) else {
-            return true;
-        };
-        self.files.contains_key(&file)
-            && (self.removed_robots.get(&entry.summary.stream.robot)).is_none_or(|last| file > *last)
-            && (entry.target == Target::Page || !self.damaged_blocks.contains(&(location.file, location.offset)))
+        !self.is_removed(entry) && !self.is_damaged(entry)
     }
 
     /// Whether higher generations cover the range of `summary` in `layer`.

@@ -113,6 +113,10 @@ impl ReadError {
         Self::Damaged(reason.to_string())
     }
 
+    pub fn into_error(self) -> StoreError {
+        self.into_reason().map_or_else(|error| error, |reason| StoreError::Corrupt { reason })
+    }
+
     /// Returns the description of the damage, or the error if the file may be intact.
     pub fn into_reason(self) -> Result<String, StoreError> {
         match self {

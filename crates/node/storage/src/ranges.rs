@@ -1,6 +1,6 @@
 //! Coalesced hash-linked ranges, per branch of a stream.
 
-use cbb_format::{ChainRange, SequenceRange};
+use cbb_format::{ChainRange, SequenceRange, SequenceSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -102,6 +102,16 @@ impl StreamRanges {
 
     pub fn iter(&self) -> impl Iterator<Item = (Layer, &ChainRange)> {
         self.0.iter().flat_map(|(layer, list)| list.0.iter().map(|range| (*layer, range)))
+    }
+
+    /// Returns the sequences of the layers that satisfy `predicate`.
+    pub fn list_sequences(&self, predicate: impl Fn(Layer) -> bool) -> SequenceSet {
+        self.iter().filter(|(layer, _)| predicate(*layer)).map(|(_, range)| range.sequences).collect()
+    }
+
+    /// Returns the layers of `branch`.
+    pub fn select_branch(&self, branch: Branch) -> Self {
+        Self(self.0.iter().filter(|(layer, _)| layer.branch == branch).cloned().collect())
     }
 
     pub fn insert(&mut self, layer: Layer, range: ChainRange) {

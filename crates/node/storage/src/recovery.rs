@@ -50,10 +50,7 @@ async fn adopt_table(tables: &Tables, id: FileId) -> Result<(), StoreError> {
             entries: read_all_entries(&disk.directory, id)?,
         })
     };
-    let table = (tables.disk.run_read(read_table).await).map_err(|error| match error.into_reason() {
-        Ok(reason) => StoreError::Corrupt { reason },
-        Err(error) => error,
-    })?;
+    let table = (tables.disk.run_read(read_table).await).map_err(ReadError::into_error)?;
     let mut update = CatalogUpdate::begin(tables).await;
     update.catalog.add_table(table.index, table.data_bytes, &table.entries);
     match update.merge_indexes().await {

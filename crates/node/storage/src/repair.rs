@@ -1,5 +1,6 @@
 //! Rebuilds damaged indexes, and takes damaged blocks out of the held ranges so that peers refill them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_format::{ChainRange, StreamKey};
@@ -46,11 +47,21 @@ impl<'a> Repair<'a> {
         });
     }
 
+    fn suspect_matching_streams(&mut self, is_match: impl Fn(&StreamKey) -> bool) {
+        let streams = self.catalog.manifest.streams.iter().filter(|(key, _)| is_match(key));
+        let ranges = streams.flat_map(|(key, ranges)| ranges.iter().map(|(layer, range)| (*key, layer.branch, *range)));
+        self.suspect_ranges.extend(ranges);
+    }
+
     fn suspect_all_ranges(&mut self) {
-        let streams = self.catalog.manifest.streams.iter();
-        self.suspect_ranges = streams
-            .flat_map(|(key, ranges)| ranges.iter().map(|(layer, range)| (*key, layer.branch, *range)))
-            .collect();
+        self.suspect_ranges.clear();
+        self.suspect_matching_streams(|_| true);
+    }
+
+    /// Makes [`Repair::finish`] recompute the ranges of `streams`, with those of their `new_entries`.
+    pub fn suspect_streams(&mut self, streams: &BTreeSet<StreamKey>, new_entries: &[Entry]) {
+        self.suspect_matching_streams(|key| streams.contains(key));
+        self.suspect_ranges.extend(list_suspect_ranges(new_entries).filter(|suspect| streams.contains(&suspect.0)));
     }
 
     /// Replaces a merged index by its children, or rebuilds a level 0 index from its data file. An

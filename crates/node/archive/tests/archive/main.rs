@@ -2,6 +2,7 @@
 
 mod bad_sectors;
 mod codec;
+mod forks;
 mod lagging_import;
 mod passes;
 mod retention;

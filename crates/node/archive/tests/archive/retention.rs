@@ -116,10 +116,7 @@ async fn unconfirmed_records_without_a_descendant_expire_from_their_first_confir
     for (is_forked, is_archived_unconfirmed) in [(false, false), (false, true), (true, false), (true, true)] {
         let (cluster, chain) = (SingleShard::default(), TestChain::generate(0, 40));
         let (confirmed_time, date) = (cluster.confirmed_time.clone(), chain.time + 10 * DAY_NS);
-        let platform = create_memory_platform(&MemoryFileSystem::default(), 1);
-        let backend = Backend::new_shared(Arc::new(InMemory::new()), "");
-        let (store, archive) =
-            open_node_in(cluster, platform, StoreConfig::new("/store"), backend, ArchiveOptions::default()).await;
+        let (store, archive) = open_memory_node_in(cluster).await;
         let mut branch = if is_forked { chain.fork_at(20) } else { chain.clone() };
         branch.extend_to(70);
         // The unconfirmed record leaves the whole extent without a receipt, also the record before it.
@@ -208,4 +205,27 @@ async fn unexpired_neighbours_keep_no_seed_of_an_expired_payload() {
         seeded.extend(entries.map(|entry| entry.header.sequence));
     }
     assert_eq!(seeded, Vec::from_iter((0..256).chain(768..1024)));
+}
+
+async fn open_memory_node_in(cluster: SingleShard) -> (Store, Archive) {
+    let platform = create_memory_platform(&MemoryFileSystem::default(), 1);
+    let backend = Backend::new_shared(Arc::new(InMemory::new()), "");
+    open_node_in(cluster, platform, StoreConfig::new("/store"), backend, ArchiveOptions::default()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn unexpired_record_keeps_the_headers_of_its_leaf() {
+    for records_per_pass in [1, 4] {
+        let (store, archive) = open_memory_node_in(SingleShard { leaf_tail_length: 10, ..Default::default() }).await;
+        let chain = TestChain::generate(0, 40);
+        let mut records = chain.build_records(10);
+        records[0] = set_receipt(records[0].clone(), chain.time + 2 * DAY_NS);
+        for records in records.chunks(records_per_pass) {
+            archive_records(&store, &archive, records.to_vec()).await;
+        }
+        archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
+        let runs = list_runs(&store, &chain, |record| !record.is_tombstone()).await;
+        assert!(runs[0].0 == 0 && runs[0].1 >= 19, "{runs:?}");
+        assert!(records_per_pass > 1 || runs == [(0, 19), (39, 39)], "{runs:?}");
+    }
 }

@@ -16,6 +16,8 @@ pub struct SingleShard {
     pub archive_id: OnceLock<u64>,
     /// Whether repaired damage is no failure.
     pub expects_repairs: bool,
+    /// How many entries a leaf of the log has after the requested ones.
+    pub leaf_tail_length: u64,
     /// No two clocks agree until this is set.
     pub confirmed_time: Arc<OnceLock<Timestamp>>,
 }
@@ -50,7 +52,7 @@ impl Cluster for SingleShard {
         sequences: SequenceRange,
         _: Timestamp,
     ) -> Result<SequenceSet, String> {
-        Ok(SequenceSet::from_iter([sequences]))
+        Ok(SequenceSet::from_iter([SequenceRange::new(sequences.first, sequences.last + self.leaf_tail_length)]))
     }
 
     async fn record_expiry(&self, _: ExpiryBatch) -> Result<(), String> {

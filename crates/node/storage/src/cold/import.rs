@@ -1,17 +1,21 @@
 //! Adds extents to the indexes.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_format::StreamKey;
+use cbb_format::{RobotId, StreamKey};
 use futures::{StreamExt, stream};
 
-use super::{Extent, ImportCheckpoint};
+use super::assignment::{Assignment, assign_branches};
+use super::{Extent, ExtentId, ImportCheckpoint};
 use crate::branching::{Candidate, decide_branch};
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
+use crate::error::ReadError;
 use crate::index::{Entry, Node, Search, read_all_entries};
-use crate::reader::{IMPORT_SCOPE, Reader};
+use crate::ranges::StreamRanges;
+use crate::reader::{IMPORT_SCOPE, MAX_ATTEMPTS, Reader, describe_exhausted_attempts};
+use crate::repair::Repair;
 use crate::table::TableWriter;
 use crate::tables::{CatalogUpdate, Tables};
 use crate::{Priority, StoreError};
@@ -20,39 +24,112 @@ const MAX_CONCURRENT_STREAMS: usize = 16;
 /// An import absorbs a smaller index, so the number of files follows the bytes and not the imports.
 const MIN_EXTENT_INDEX_BYTES: u64 = 4 << 20;
 
+/// What one import applies.
+#[derive(Debug, Default)]
+pub struct ImportBatch {
+    /// Verified extents.
+    pub extents: Vec<Extent>,
+    /// The extents that the catalogue declares as replaced.
+    pub replaced: BTreeSet<ExtentId>,
+    /// The robots whose indexed extents are compared with each other and with `replaced`.
+    pub checked_robots: Vec<RobotId>,
+}
+
 /// What importing the extents of one stream changes.
 #[derive(Default)]
 struct StreamImport {
     /// These are pending in the stream, so that concurrent inserts are checked against them.
     entries: Vec<Entry>,
+    /// As [`Assignment::removed`].
+    removed: Vec<Entry>,
     /// The bytes of each file that the entries make obsolete.
     garbage_bytes: BTreeMap<FileId, u64>,
 }
 
-/// Assigns a branch to each of `extents` that adds something.
-async fn prepare_stream(
+/// Ends the pending state of `entries`, which are of `stream`.
+fn release_entries(tables: &Tables, stream: &StreamKey, entries: &[Entry]) {
+    for entry in entries {
+        let layer = entry.get_layer().expect("an extent has a layer");
+        tables.streams.update_stream(stream, |_, held| held.confirm(layer.branch, &entry.summary.range));
+    }
+    tables.streams.reload_ranges(stream);
+}
+
+/// Assigns a branch to each of `candidates` that adds something, and returns the ranges afterwards. It reads only what
+/// they touch. Returns nothing if the stream has several branches, or if a hash is unreadable.
+async fn append_extents(
     reader: &Reader,
     stream: StreamKey,
-    extents: Vec<Extent>,
-    owner: FileId,
+    candidates: &[Entry],
     import: &mut StreamImport,
-) -> Result<(), StoreError> {
+) -> Result<Option<StreamRanges>, StoreError> {
     let indexed = reader.tables.streams.get_catalog().manifest.streams.get(&stream).cloned();
     let mut ranges = indexed.unwrap_or_default();
-    for extent in extents {
-        let (entry, range) = (extent.to_entry(0, owner), extent.summary.range);
-        let candidate = Candidate::Extent { entry: &entry, earlier: &import.entries };
+    for entry in candidates {
+        let (range, candidate) = (entry.summary.range, Candidate::Extent { entry, earlier: &import.entries });
         let accepted = decide_branch(reader, candidate, Priority::Bulk, |_, held, decision, _| {
-            let entry = extent.to_entry(decision.branch, owner);
+            let entry = entry.clone().with_branch(decision.branch);
             let layer = entry.get_layer().filter(|layer| !ranges.covers(*layer, range.sequences))?;
             held.accept(decision.branch, range);
             Some((layer, entry))
         });
-        if let Some((layer, entry)) = accepted.await?.0 {
-            ranges.insert(layer, range);
-            import.entries.push(entry);
+        match accepted.await {
+            Ok((Some((layer, entry)), _)) => {
+                ranges.insert(layer, range);
+                import.entries.push(entry);
+            }
+            Ok((None, _)) => {}
+            Err(StoreError::Corrupt { .. }) => return Ok(None),
+            Err(error) => return Err(error),
         }
     }
+    let branch_count = reader.tables.streams.update_stream(&stream, |_, held| held.accepted.get_layers().len());
+    Ok((branch_count <= 1).then_some(ranges))
+}
+
+/// Like [`append_extents`], for all extents of `stream`.
+async fn reassign_extents(
+    reader: &Reader,
+    stream: StreamKey,
+    candidates: &[Entry],
+    replaced: &BTreeSet<ExtentId>,
+    import: &mut StreamImport,
+) -> Result<StreamRanges, StoreError> {
+    let streams = &reader.tables.streams;
+    release_entries(&reader.tables, &stream, &std::mem::take(&mut import.entries));
+    for _ in 0..MAX_ATTEMPTS {
+        let accepted = streams.update_stream(&stream, |_, held| held.accepted.clone());
+        reader.tables.wait_for_queued_records().await?;
+        let assignment = assign_branches(reader, stream, candidates, replaced).await?;
+        let is_accepted = streams.update_stream(&stream, |_, held| {
+            let is_current = !assignment.touches_new_records(&accepted, &held.accepted);
+            for entry in assignment.added.iter().filter(|_| is_current) {
+                held.accept(entry.get_layer().expect("an extent has a layer").branch, entry.summary.range);
+            }
+            is_current
+        });
+        if is_accepted {
+            let Assignment { added, removed, ranges } = assignment;
+            (import.entries, import.removed) = (added, removed);
+            return Ok(ranges);
+        }
+    }
+    Err(describe_exhausted_attempts(&stream))
+}
+
+/// Fills `import` with what `candidates` change. With `is_checked`, it also corrects the indexed extents.
+async fn prepare_stream(
+    reader: &Reader,
+    stream: StreamKey,
+    (candidates, is_checked): (Vec<Entry>, bool),
+    replaced: &BTreeSet<ExtentId>,
+    import: &mut StreamImport,
+) -> Result<(), StoreError> {
+    let ranges = if is_checked { None } else { append_extents(reader, stream, &candidates, import).await? };
+    let ranges = match ranges {
+        Some(ranges) => ranges,
+        None => reassign_extents(reader, stream, &candidates, replaced, import).await?,
+    };
     let sequences = import.entries.iter().map(Entry::get_sequences);
     let Some(hull) = sequences
         .reduce(|left, right| cbb_format::SequenceRange::new(left.first.min(right.first), left.last.max(right.last)))
@@ -82,9 +159,7 @@ fn read_small_extent_index(tables: &Tables) -> Option<(FileId, Vec<Entry>)> {
         let file = &catalog.manifest.files[id];
         file.has_extents && file.level == 0 && file.index_bytes < MIN_EXTENT_INDEX_BYTES
     })?;
-    let mut entries = read_all_entries(&tables.disk.directory, id).ok()?;
-    entries.retain(|entry| catalog.manifest.is_present(entry));
-    Some((id, entries))
+    Some((id, read_all_entries(&tables.disk.directory, id).ok()?))
 }
 
 async fn commit_import(
@@ -94,28 +169,53 @@ async fn commit_import(
     checkpoint: ImportCheckpoint,
 ) -> Result<(), StoreError> {
     let mut entries: Vec<Entry> = imports.iter().flat_map(|import| import.entries.clone()).collect();
+    let removed: Vec<Entry> = imports.iter().flat_map(|import| import.removed.clone()).collect();
+    let rebuilt_streams = BTreeSet::from_iter(removed.iter().map(|entry| entry.summary.stream));
     let tables = reader.tables.clone();
     let write_table = move |disk: &Disk| {
-        if entries.is_empty() {
+        if entries.is_empty() && removed.is_empty() {
             return Ok(None);
         }
-        let (absorbed_id, absorbed_entries) = read_small_extent_index(&tables).unzip();
-        entries.extend(absorbed_entries.into_iter().flatten());
+        let mut absorbed = BTreeMap::from_iter(read_small_extent_index(&tables));
+        for owner in BTreeSet::from_iter(removed.iter().filter_map(Entry::get_owner)) {
+            absorbed.insert(owner, read_all_entries(&disk.directory, owner).map_err(ReadError::into_error)?);
+        }
+        let (absorbed_ids, catalog) = (Vec::from_iter(absorbed.keys().copied()), tables.streams.get_catalog());
+        let get_key = |entry: &Entry| (entry.location.file, entry.location.offset, entry.get_layer());
+        let removed = BTreeSet::from_iter(removed.iter().map(get_key));
+        let is_kept = |entry: &Entry| !catalog.manifest.is_removed(entry) && !removed.contains(&get_key(entry));
+        entries.extend(absorbed.into_values().flatten().filter(is_kept));
         // `add_table` counts an entry as garbage only if earlier ones replace it.
         entries.sort_by_key(|entry| Reverse(entry.get_layer()));
         let mut writer = TableWriter::create(disk, id)?;
         entries.into_iter().for_each(|entry| writer.push_extent(entry));
-        Ok(Some((writer.finish(disk)?, absorbed_id)))
+        Ok(Some((writer.finish(disk)?, absorbed_ids)))
     };
     let table = reader.disk.try_write(write_table).await?;
     let mut update = CatalogUpdate::begin(&reader.tables).await;
-    if update.catalog.extent_loss_count != checkpoint.extent_loss_count {
-        return Err(StoreError::Corrupt { reason: "an index of extents was lost during the import".into() });
-    }
-    if let Some((table, absorbed_id)) = table {
-        absorbed_id.into_iter().for_each(|id| update.catalog.remove_table(id));
+    let check_extents = |update: &CatalogUpdate<'_>| match update.catalog.extent_loss_count {
+        count if count == checkpoint.extent_loss_count => Ok(()),
+        _ => Err(StoreError::Corrupt { reason: "an index of extents was lost during the import".into() }),
+    };
+    check_extents(&update)?;
+    if let Some((table, absorbed_ids)) = table {
+        absorbed_ids.into_iter().for_each(|id| update.catalog.remove_table(id));
         update.catalog.add_table(table.index, table.data_bytes, &table.entries);
         update.changed_streams = table.entries.iter().map(|entry| entry.summary.stream).collect();
+        if !rebuilt_streams.is_empty() {
+            let catalog = std::mem::take(&mut update.catalog);
+            let recompute = move |disk: &Disk| {
+                let mut repair = Repair::new(disk, catalog);
+                repair.suspect_streams(&rebuilt_streams, &table.entries);
+                let changed_streams = repair.finish()?;
+                repair.reports.into_iter().for_each(|report| disk.report_damage(report));
+                Ok((changed_streams, repair.catalog))
+            };
+            let (changed_streams, catalog) = reader.disk.try_write(recompute).await?;
+            update.changed_streams.extend(changed_streams);
+            update.catalog = catalog;
+            check_extents(&update)?;
+        }
         update.merge_indexes().await?;
     }
     let manifest = &mut update.catalog.manifest;
@@ -130,7 +230,7 @@ async fn commit_import(
 
 pub(super) async fn import_extents(
     reader: Reader,
-    extents: Vec<Extent>,
+    ImportBatch { extents, replaced, checked_robots }: ImportBatch,
     checkpoint: ImportCheckpoint,
 ) -> Result<(), StoreError> {
     let _rewrite_lock = reader.tables.rewrite_lock.lock().await;
@@ -139,14 +239,20 @@ pub(super) async fn import_extents(
         reader.tables.flush().await?;
     }
     let id = reader.tables.allocate_file_id(None);
-    let mut groups: BTreeMap<StreamKey, Vec<Extent>> = BTreeMap::new();
+    let mut groups: BTreeMap<StreamKey, (Vec<Entry>, bool)> = BTreeMap::new();
     for extent in extents {
-        groups.entry(extent.summary.stream).or_default().push(extent);
+        groups.entry(extent.summary.stream).or_default().0.push(extent.to_entry(0, id));
     }
-    let reader = &reader;
-    let prepare = |(stream, extents)| async move {
+    let checked_robots = BTreeSet::from_iter(checked_robots);
+    for (stream, ranges) in &reader.tables.streams.get_catalog().manifest.streams {
+        if checked_robots.contains(&stream.robot) && ranges.iter().any(|(layer, _)| layer.generation > 0) {
+            groups.entry(*stream).or_default().1 = true;
+        }
+    }
+    let (reader, replaced) = (&reader, &replaced);
+    let prepare = |(stream, group)| async move {
         let mut import = StreamImport::default();
-        let result = prepare_stream(reader, stream, extents, id, &mut import).await;
+        let result = prepare_stream(reader, stream, group, replaced, &mut import).await;
         (import, result)
     };
     let prepared = stream::iter(groups).map(prepare).buffered(MAX_CONCURRENT_STREAMS);
@@ -161,11 +267,8 @@ pub(super) async fn import_extents(
         };
         reader.disk.run_read(remove).await;
     }
-    let streams = &reader.tables.streams;
-    for entry in imports.iter().flat_map(|import| &import.entries) {
-        let layer = entry.get_layer().expect("an extent has a layer");
-        streams.update_stream(&entry.summary.stream, |_, held| held.confirm(layer.branch, &entry.summary.range));
-        streams.reload_ranges(&entry.summary.stream);
+    for import in imports.iter().filter(|import| !import.entries.is_empty()) {
+        release_entries(&reader.tables, &import.entries[0].summary.stream, &import.entries);
     }
     result
 }

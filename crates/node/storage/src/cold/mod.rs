@@ -5,6 +5,7 @@
 //! [`ColdTier`]. An imported extent has a generation above 0, so the blocks that it covers become
 //! garbage. The `cbb-archive` crate encodes the blocks, and decides what is written and when.
 
+mod assignment;
 mod chunks;
 mod digests;
 mod import;
@@ -14,9 +15,10 @@ mod tier;
 
 use std::sync::Weak;
 
-use cbb_format::{RobotId, SequenceRange, SequenceSet, StreamKey, Timestamp};
+use cbb_format::{RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Timestamp};
 pub use chunks::Chunks;
-pub use object::{ColdBlock, Extent, ObjectBuilder};
+pub use import::ImportBatch;
+pub use object::{ColdBlock, Extent, ExtentId, ObjectBuilder};
 pub(crate) use read::ColdReader;
 pub use tier::{ColdError, ColdTier, ImportCheckpoint, ObjectName};
 
@@ -92,10 +94,10 @@ impl Store {
         ImportCheckpoint { position, extent_loss_count: catalog.extent_loss_count }
     }
 
-    /// Adds verified `extents`, and durably stores the position of `checkpoint` in the same step. It fails if
+    /// Applies `batch`, and durably stores the position of `checkpoint` in the same step. It fails if
     /// extents have been lost since the import started.
-    pub async fn import_extents(&self, extents: Vec<Extent>, checkpoint: ImportCheckpoint) -> Result<(), StoreError> {
-        let import = import::import_extents(self.reader.clone(), extents, checkpoint);
+    pub async fn import_extents(&self, batch: ImportBatch, checkpoint: ImportCheckpoint) -> Result<(), StoreError> {
+        let import = import::import_extents(self.reader.clone(), batch, checkpoint);
         self.reader.disk.run_detached(import).await
     }
 
@@ -167,6 +169,11 @@ impl Store {
         max_bytes: usize,
     ) -> Result<RecordPage, StoreError> {
         self.reader.read_records(stream, Some(branch), sequences, max_bytes).await
+    }
+
+    /// Whether `inner` ends with an entry of `outer` or with its predecessor, or has expired with it.
+    pub async fn is_ancestor(&self, inner: &StoredRecord, outer: &StoredRecord) -> Result<bool, StoreError> {
+        crate::branching::is_ancestor(&self.reader, inner, outer).await
     }
 
     /// Rereads and verifies every page and block of `extent`, and handles damage as a read would.

@@ -13,6 +13,9 @@ use crate::directory::{FileId, Location};
 use crate::index::{Entry, Target, TimeBounds, append_tree};
 use crate::ranges::Layer;
 
+/// An object's id, and the offset of an extent in it.
+pub type ExtentId = (u64, u64);
+
 /// Consecutive records, encoded by the cold tier.
 #[derive(Debug, Clone)]
 pub struct ColdBlock {

@@ -68,6 +68,9 @@ pub trait ColdTier: Send + Sync {
     /// Reads exactly `range` of `object`.
     async fn read_bytes(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, ColdError>;
 
+    /// Whether `object` or its current version exists. It fails unless the answer is from the cluster's archive.
+    async fn has_object(&self, object: &ObjectName) -> Result<bool, StoreError>;
+
     /// Decodes and verifies the bytes of a [`ColdBlock`]. It blocks.
     fn decode_block(&self, bytes: &Bytes) -> Result<Vec<StoredRecord>, FormatError>;
 

@@ -115,6 +115,14 @@ impl Entry {
         Self { summary, times, seals: Bytes::new(), target, location, object: None }
     }
 
+    /// Returns this extent on `branch`.
+    pub fn with_branch(mut self, branch: u32) -> Self {
+        if let Target::Extent { layer, .. } = &mut self.target {
+            layer.branch = branch;
+        }
+        self
+    }
+
     pub fn get_sequences(&self) -> SequenceRange {
         self.summary.range.sequences
     }

@@ -1,0 +1,59 @@
+//! Every branch of a fork survives rewrites, new disks and scrubs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cbb_archive::{Archive, ArchiveOptions, Backend, RetentionPlan};
+use cbb_format::{ChainRange, Timestamp};
+use cbb_platform::MemoryFileSystem;
+use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
+use cbb_storage::{Store, StoreConfig};
+use object_store::memory::InMemory;
+
+use crate::passes::archive_records;
+use crate::single_node::open_node;
+
+async fn open_empty_node(objects: &Arc<InMemory>, seed: u64) -> (Store, Archive) {
+    let platform = create_memory_platform(&MemoryFileSystem::default(), seed);
+    let config = StoreConfig { cold_cache_bytes: 0, ..StoreConfig::new("/store") };
+    open_node(platform, config, Backend::new_shared(objects.clone(), ""), ArchiveOptions::default()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_branch_survives_retention_on_a_node_with_a_new_disk() {
+    // Each pass archives a branch's entries from one multiple of 10 up to another.
+    let layouts: [&[(usize, u64, u64)]; 5] = [
+        &[(0, 0, 50), (0, 50, 100)],
+        &[(0, 0, 100), (1, 20, 60)],
+        &[(0, 0, 60), (1, 20, 40), (1, 40, 100)],
+        &[(1, 70, 100), (0, 0, 50), (1, 20, 70), (0, 50, 80)],
+        &[(0, 0, 90), (1, 20, 50), (2, 30, 100), (1, 50, 80)],
+    ];
+    let chain = TestChain::generate(0, 100);
+    let branches = [chain.clone(), chain.fork_at(20), chain.fork_at(30)];
+    for layout in layouts {
+        let (objects, mut expected) = (Arc::new(InMemory::new()), BTreeSet::<ChainRange>::new());
+        let mut nodes = vec![open_empty_node(&objects, 0).await];
+        for &(branch, start, end) in layout {
+            let records = (start..end).step_by(10).map(|first| branches[branch].build_record(first, first + 9));
+            expected.extend(records.clone().map(|record| record.get_summary().range));
+            archive_records(&nodes[0].0, &nodes[0].1, records.collect()).await;
+        }
+        for (seed, event_type) in [(1, "forked"), (2, "pose"), (3, "scan")] {
+            let type_cutoffs = [(event_type.into(), Timestamp::MAX - 1)].into();
+            let plan = RetentionPlan { type_cutoffs, ..RetentionPlan::default() };
+            nodes.last().unwrap().1.apply_retention(plan, false, |_| ()).await.unwrap();
+            nodes.push(open_empty_node(&objects, seed).await);
+            for ((store, archive), is_scrubbed) in nodes.iter().flat_map(|node| [(node, false), (node, true)]) {
+                match is_scrubbed {
+                    true => assert_eq!(archive.scrub(|_| ()).await.unwrap().damage, []),
+                    false => archive.release_copies().await.unwrap(),
+                }
+                let records = read_stream(store, &chain.stream).await.unwrap();
+                let actual = BTreeSet::from_iter(records.iter().map(|record| record.get_summary().range));
+                assert!(actual == expected, "{layout:?}, {event_type}: {} of {} records", actual.len(), expected.len());
+                assert_eq!(store.list_streams(chain.stream.robot)[0].is_forked, layout != layouts[0]);
+            }
+        }
+    }
+}
