@@ -10,10 +10,11 @@ use std::time::Duration;
 use cbb_control_state::{ControlState, QUORUM_SIZE, Shard};
 use cbb_format::{NodeId, RobotId, StoredRecord};
 use cbb_protocol::{Rpc, TrafficClass};
-use cbb_storage::{InsertOutcome, Priority, StoreError};
+use cbb_storage::{Priority, StoreError};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 use crate::context::Context;
 
@@ -40,6 +41,7 @@ pub(crate) struct Fencing {
     /// Robots whose data is being removed. Writers hold the lock from their epoch check until they
     /// have submitted to the store, so taking it exclusively waits for every write of an old epoch.
     removed_robots: RwLock<BTreeSet<RobotId>>,
+    removal_ended: Notify,
     peer_versions: Mutex<BTreeMap<NodeId, u64>>,
     peer_incarnations: Mutex<BTreeMap<NodeId, u64>>,
 }
@@ -63,6 +65,22 @@ impl Fencing {
     /// Returns the incarnation that `peer` last announced.
     pub fn get_incarnation(&self, peer: NodeId) -> Option<u64> {
         self.peer_incarnations.lock().get(&peer).copied()
+    }
+
+    /// Whether the store's ranges of `robot` are about to vanish, and so prove nothing.
+    pub fn is_removing(&self, robot: RobotId) -> bool {
+        self.removed_robots.read().contains(&robot)
+    }
+
+    /// Waits until no removal of `robot` is in progress. None starts while this node is a replica of its shard.
+    pub async fn wait_for_removal(&self, robot: RobotId) {
+        loop {
+            let removal_ended = self.removal_ended.notified();
+            if !self.is_removing(robot) {
+                return;
+            }
+            removal_ended.await;
+        }
     }
 }
 
@@ -141,10 +159,10 @@ impl Context {
     }
 
     /// Stores records that were fetched from a peer. They count towards no quorum, so no epoch applies.
-    pub async fn insert_copies(self: &Arc<Self>, records: Vec<StoredRecord>) -> Result<Vec<InsertOutcome>, StoreError> {
+    pub async fn insert_copies(self: &Arc<Self>, records: Vec<StoredRecord>) -> Result<(), StoreError> {
         let outcomes = self.store.insert(records, Priority::Bulk).await?;
         self.report_forks(&outcomes).await;
-        Ok(outcomes)
+        Ok(())
     }
 
     /// Removes the data of `robot` if `is_removable` holds at a moment when no write is being accepted.
@@ -158,6 +176,7 @@ impl Context {
         }
         let result = self.store.remove_robot(robot).await;
         self.fencing.removed_robots.write().remove(&robot);
+        self.fencing.removal_ended.notify_waiters();
         result
     }
 }

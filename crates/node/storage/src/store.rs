@@ -160,18 +160,32 @@ impl Store {
     /// Whether the entry of `stream` at `sequence` has `hash` on some branch. An expired entry
     /// has every hash.
     pub async fn contains(&self, stream: &StreamKey, sequence: u64, hash: &Hash) -> Result<bool, StoreError> {
+        Ok(self.find_entry(stream, sequence, hash).await?.is_some())
+    }
+
+    /// Returns the hash-linked range in which [`Store::contains`] finds the entry, and whether the entry has
+    /// expired. A match by hash is preferred to an expired entry.
+    pub async fn find_entry(
+        &self,
+        stream: &StreamKey,
+        sequence: u64,
+        hash: &Hash,
+    ) -> Result<Option<(ChainRange, bool)>, StoreError> {
         let ranges = self.reader.tables.streams.get_durable_ranges(stream);
         let ranges = ranges.iter().filter(|(_, range)| range.sequences.contains(sequence));
-        for (layer, range) in Vec::from_iter(ranges) {
+        let mut expired_entry = None;
+        for (layer, &range) in Vec::from_iter(ranges) {
             let held_hash = match sequence == range.sequences.last {
                 true => Some(Some(range.last_hash)),
                 false => read_held_hash(&self.reader, stream, layer.branch, sequence).await?,
             };
-            if held_hash.is_some_and(|held| held.is_none_or(|held| held == *hash)) {
-                return Ok(true);
+            match held_hash {
+                Some(Some(held_hash)) if held_hash == *hash => return Ok(Some((range, false))),
+                Some(None) => expired_entry = Some((range, true)),
+                _ => {}
             }
         }
-        Ok(false)
+        Ok(expired_entry)
     }
 
     /// Returns the records of all branches that overlap `sequences`. The page ends with the block

@@ -3,6 +3,7 @@
 pub mod raw_robot;
 
 use bytes::Bytes;
+use cbb_fleet_simulator::NodeFaults;
 use cbb_format::{DecodedSegment, Payload, Segment, SequenceRange, SigningKey};
 use cbb_protocol::robot::{Lane, NodeMessage, Refusal};
 use serde_json::Value;
@@ -80,6 +81,45 @@ async fn saves_both_branches_that_reach_different_nodes_at_once() {
     let mut sequences = list_sequences(&cluster).await;
     sequences.sort_unstable();
     assert_eq!(sequences, [3, 4, 5, 6, 6, 7, 7, 8]);
+}
+
+#[tokio::test]
+async fn repair_copies_the_start_of_a_third_branch() {
+    let (cluster, mut robot) = start_robot("fault_injection_file = 'faults.json'").await;
+    robot.record_events(3, "common");
+    let [first, second, third] = ["first", "second", "third"].map(|payload| {
+        let mut clone = robot.clone();
+        clone.record_events(100, payload);
+        clone
+    });
+    let mut connection = robot.connect(0).await;
+    connection.upload(first.build_segment(BOOT, 100)).await.unwrap();
+    cluster.nodes.stop_node(2).await.unwrap();
+    connection.upload(second.build_segment(6, 90)).await.unwrap();
+    cluster.nodes.start_node(2).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+
+    let store_path = cluster.nodes.get_node_data_directory(2).join("store");
+    let wait_for_third_copy = async |segment: Bytes| {
+        let find_copy = async || {
+            let mut files =
+                std::fs::read_dir(&store_path).unwrap().flat_map(|file| std::fs::read(file.unwrap().path()));
+            files.any(|bytes| bytes.windows(segment.len()).any(|window| window == segment)).then_some(())
+        };
+        wait_until("the third node has the segment", find_copy).await;
+    };
+    connection.upload(third.build_segment(70, 80)).await.unwrap();
+    wait_for_third_copy(third.build_segment(70, 80)).await;
+    // Only the coordinator's connection is cut, so the third node misses the write and keeps its state.
+    let address = cluster.nodes.get_node_status(2).await.unwrap().address.to_string();
+    let faults = NodeFaults { cuts: [(address, Default::default())].into(), ..NodeFaults::default() };
+    cluster.nodes.stop_node(0).await.unwrap();
+    faults.write_file(&cluster.nodes.get_node_config_path(0).with_file_name("faults.json")).unwrap();
+    cluster.nodes.start_node(0).await.unwrap();
+    wait_until("the coordinator serves", async || cluster.nodes.get_node_status(0).await.unwrap().details).await;
+    robot.connect(0).await.upload(third.build_segment(6, 69)).await.unwrap();
+    cluster.nodes.kill_node(0).await.unwrap();
+    wait_for_third_copy(third.build_segment(6, 69)).await;
 }
 
 #[tokio::test]

@@ -1,10 +1,16 @@
 //! Shards that split and move, and nodes that join, drain and die.
 
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
+
+use cbb_fleet_simulator::NodeFaults;
+use futures::future::join_all;
 use serde_json::{Value, json};
 
-use super::workload::Workload;
+use super::workload::{Workload, query_site};
 use super::{list_nodes, list_shards};
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, list_field, wait_until};
+use crate::robot_session::{enroll_robot, run_agent};
 
 /// Waits until no shard is being copied and `condition` holds for the shards.
 async fn wait_for_shards(cluster: &TestCluster, description: &str, condition: impl Fn(&[Value]) -> bool) {
@@ -134,4 +140,64 @@ async fn removes_a_node_straight_after_it_is_declared_lost() {
     }
     let shard_counts: Vec<_> = list_nodes(&cluster).await.iter().map(|node| node["shard_count"].clone()).collect();
     assert_eq!(shard_counts, [1, 1, 1]);
+}
+
+/// Moves the shard to the three nodes from `node-{first_id}` on.
+async fn move_shard(cluster: &TestCluster, first_id: usize) {
+    cluster.run(&format!("site update plant --placement-label room={first_id}")).await.assert_success();
+    let is_moved =
+        |shards: &[Value]| (first_id..first_id + 3).all(|id| count_shards(shards, &format!("node-{id}")) == 1);
+    wait_for_shards(cluster, "the shard has moved", is_moved).await;
+}
+
+/// Delays the sync of the second manifest that node `index` writes from now on, and no later sync. The first
+/// manifest of a hand-off removes the shard's log records, and the second its robot.
+async fn stall_removal(cluster: &TestCluster, index: usize) {
+    /// A node reads its faults several times in this period.
+    const FAULT_READ_TIME: Duration = Duration::from_millis(150);
+    let manifest_path = cluster.nodes.get_node_data_directory(index).join("store/MANIFEST.tmp");
+    let fault_path = cluster.nodes.get_node_config_path(index).with_file_name("faults.json");
+    let set_sync_delay = |sync_delay_ms: u64| {
+        NodeFaults { sync_delay_ms, ..NodeFaults::default() }.write_file(&fault_path).unwrap();
+    };
+    let mut previous_inode = None;
+    for (sync_delay_ms, timeout_seconds) in [(400, 8), (8000, 2)] {
+        set_sync_delay(sync_delay_ms);
+        let get_inode = || std::fs::metadata(&manifest_path).ok().map(|metadata| metadata.ino());
+        let write =
+            wait_until("a manifest is written", async || get_inode().filter(|inode| Some(*inode) != previous_inode));
+        previous_inode = tokio::time::timeout(Duration::from_secs(timeout_seconds), write).await.ok();
+        tokio::time::sleep(FAULT_READ_TIME).await;
+    }
+    set_sync_delay(0);
+}
+
+#[tokio::test]
+async fn shard_that_moves_back_during_its_removal_keeps_its_events() {
+    let settings = "fault_injection_file = 'faults.json'\nstorage.max_log_age_ms = 100";
+    let cluster = TestCluster::start_with(9, settings).await;
+    for (id, room) in (4..=9).zip([4, 4, 4, 7, 7, 7]) {
+        cluster.run(&format!("node update node-{id} --label room={room}")).await.assert_success();
+    }
+    cluster.run("site update plant --placement-label room=7").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    run_agent(&cluster, "cart", "", r#"{"type": "collision"}"#).await.assert_success();
+    // The restart aligns the timers of the hand-off, so that the move ends before their first tick.
+    let restart_node = async |index| {
+        cluster.nodes.stop_node(index).await.unwrap();
+        cluster.nodes.start_node(index).await.unwrap();
+    };
+    join_all((6..9).map(restart_node)).await;
+    move_shard(&cluster, 4).await;
+    join_all((6..9).map(|index| stall_removal(&cluster, index))).await;
+    move_shard(&cluster, 7).await;
+
+    let list_files = |index| std::fs::read_dir(cluster.nodes.get_node_data_directory(index).join("store")).unwrap();
+    let has_file =
+        |index, suffix| list_files(index).any(|file| file.unwrap().file_name().to_str().unwrap().ends_with(suffix));
+    wait_until("both removals have ended", async || {
+        (!(3..6).any(|index| has_file(index, ".data") || has_file(index + 3, "MANIFEST.tmp"))).then_some(())
+    })
+    .await;
+    assert_eq!(list_field(&query_site(&cluster).await["events"], "type"), ["collision"]);
 }

@@ -18,6 +18,8 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Asks a replica to fetch whatever it lacks of the caller's inventory.
 #[derive(Serialize, Deserialize)]
 struct Adopt {
+    shard: ShardId,
+    epoch: u64,
     inventory: Inventory,
 }
 
@@ -28,8 +30,15 @@ impl Rpc for Adopt {
 }
 
 pub(super) fn start(context: &Arc<Context>) {
-    context.register(|context, caller, Adopt { inventory }| async move {
-        context.fetch_inventory(caller, &inventory, |_, _| true).await.map_err(|error| error.to_string())
+    context.register(|context, caller, Adopt { shard, epoch, inventory }| async move {
+        // In any other epoch, this node could be removing what it compares or fetches.
+        let check_epoch = |state: &ControlState| match state.shards.get(shard) {
+            Some(current) if current.epoch == epoch => Ok(()),
+            _ => Err(format!("shard {shard} is not in epoch {epoch} at version {}", state.version)),
+        };
+        check_epoch(&*context.wait_for_version(epoch).await)?;
+        context.fetch_inventory(caller, &inventory, |_, _| true).await.map_err(|error| error.to_string())?;
+        check_epoch(&context.control.get_state())
     });
     let task_context = context.clone();
     context.tasks.spawn(async move {
@@ -68,7 +77,8 @@ impl Context {
     ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
         self.wait_for_accepted_writes().await?;
         let versions: Vec<_> = robots.iter().map(|robot| self.store.get_robot_version(*robot)).collect();
-        let request = Adopt { inventory: Inventory { is_up_to_date: false, streams: self.list_streams(robots) } };
+        let inventory = Inventory { is_up_to_date: false, streams: self.list_streams(robots) };
+        let request = Adopt { shard: shard.id, epoch: shard.epoch, inventory };
         for replica in shard.replicas {
             self.mesh.call(replica, &request, ADOPTION_TIMEOUT).await??;
         }
@@ -82,7 +92,6 @@ impl Context {
             };
             self.remove_robot(robot, is_removable).await?;
         }
-        self.repair.branches.clear();
         Ok(())
     }
 }

@@ -91,7 +91,8 @@ impl Context {
     }
 
     pub(super) fn list_streams(&self, robots: &[RobotId]) -> Vec<StreamInventory> {
-        let streams = robots.iter().flat_map(|robot| self.store.list_streams(*robot));
+        let robots = robots.iter().filter(|robot| !self.fencing.is_removing(**robot));
+        let streams = robots.flat_map(|robot| self.store.list_streams(*robot));
         let mut streams: Vec<_> = streams
             .map(|stream| StreamInventory {
                 key: stream.key,

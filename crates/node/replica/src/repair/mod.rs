@@ -18,7 +18,6 @@ pub(crate) struct Repair {
     recovery: parking_lot::RwLock<recovery::RecoveryState>,
     needs_recovery: tokio::sync::Notify,
     last_inventories: anti_entropy::InventoryCache,
-    branches: transfer::BranchCache,
 }
 
 pub(crate) fn start(context: &Arc<Context>) {

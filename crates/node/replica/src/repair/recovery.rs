@@ -78,7 +78,6 @@ async fn handle_damage(context: Arc<Context>) {
             let mut recovery = context.repair.recovery.write();
             *recovery = RecoveryState { generation: recovery.generation + 1, ..RecoveryState::default() };
         }
-        context.repair.branches.clear();
         context.repair.needs_recovery.notify_one();
         context.tasks.spawn(confirm_version(context.clone()));
         let detail = format!("node {} found damage in {}: {}", context.node_id, report.path, report.reason);

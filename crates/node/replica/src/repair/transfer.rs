@@ -1,15 +1,14 @@
 //! Fetches from a peer the records that this node lacks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_format::{ChainRange, Hash, NodeId, SequenceRange, StoredRecord, StreamKey};
+use cbb_format::{ChainRange, NodeId, SequenceRange, StoredRecord, StreamKey};
 use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, RpcError, TrafficClass};
-use cbb_storage::{InsertOutcome, StoreError};
+use cbb_storage::StoreError;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::inventory::{Inventory, StreamInventory};
@@ -49,16 +48,6 @@ impl Rpc for FetchRecords {
     type Response = Result<VecDeque<Span>, String>;
 }
 
-/// For each range of a forked stream at a peer, the last sequence number up to which it was fetched.
-#[derive(Default)]
-pub(super) struct BranchCache(Mutex<BTreeMap<(NodeId, StreamKey, Hash), u64>>);
-
-impl BranchCache {
-    pub fn clear(&self) {
-        self.0.lock().clear();
-    }
-}
-
 pub(super) fn start(context: &Arc<Context>) {
     let handler_context = context.clone();
     context.mesh.register_with_attachment(move |_, FetchRecords { spans }, _| {
@@ -88,9 +77,9 @@ async fn read_spans(
 }
 
 impl Context {
-    /// Fetches `spans` from `peer`, and returns whether any record was new.
+    /// Fetches `spans` from `peer`, and returns whether any record was a tombstone.
     async fn fetch_spans(self: &Arc<Self>, peer: NodeId, mut spans: VecDeque<Span>) -> Result<bool, TransferError> {
-        let mut has_new_record = false;
+        let mut has_tombstone = false;
         while !spans.is_empty() {
             // Sites, whose prioritized backlog shares the class, have the flows below 2^32.
             let flow = (WorkClass::Repair, u64::from(peer.0) << 32);
@@ -101,10 +90,10 @@ impl Context {
             let records =
                 StoredRecord::parse_all(&attachment).map_err(|error| TransferError::Peer(error.to_string()))?;
             stats::add(&self.stats.repaired_bytes, attachment.len() as u64);
-            has_new_record |=
-                self.insert_copies(records).await?.iter().any(|outcome| !matches!(outcome, InsertOutcome::Duplicate));
+            has_tombstone |= records.iter().any(StoredRecord::is_tombstone);
+            self.insert_copies(records).await?;
         }
-        Ok(has_new_record)
+        Ok(has_tombstone)
     }
 
     fn list_missing_spans(&self, stream: &StreamInventory) -> Vec<Span> {
@@ -120,6 +109,9 @@ impl Context {
         inventory: &Inventory,
         should_compare: impl Fn(&StreamKey, &ChainRange) -> bool,
     ) -> Result<(), TransferError> {
+        for stream in &inventory.streams {
+            self.fencing.wait_for_removal(stream.key.robot).await;
+        }
         let streams = inventory.streams.iter().filter(|stream| !stream.archived.is_empty());
         let archived: Vec<_> = streams.map(|stream| (stream.key, stream.archived.clone())).collect();
         self.store.catch_up_with_archive(&archived).await?;
@@ -139,44 +131,48 @@ impl Context {
         }
         for stream in &inventory.streams {
             for range in stream.ranges.iter().filter(|range| stream.is_forked || should_compare(&stream.key, range)) {
-                self.fetch_branch(peer, stream, range).await?;
+                self.fetch_branch(peer, stream.key, range).await?;
             }
         }
         Ok(())
     }
 
-    /// Makes sure that this node holds the branch that ends with `range`.
+    /// Makes sure that this node holds every entry of `range`, by following the hash links backwards
+    /// from its last entry and fetching wherever they end.
     async fn fetch_branch(
         self: &Arc<Self>,
         peer: NodeId,
-        stream: &StreamInventory,
+        key: StreamKey,
         range: &ChainRange,
     ) -> Result<(), TransferError> {
-        if self.store.get_ranges(&stream.key).contains(range) {
+        if self.store.get_ranges(&key).contains(range) {
             return Ok(());
         }
-        let SequenceRange { first, last } = range.sequences;
-        let cache_key = (peer, stream.key, range.previous_hash);
-        let has_last_entry = self.store.contains(&stream.key, last, &range.last_hash).await?;
-        let fetched_sequence = self.repair.branches.0.lock().get(&cache_key).copied();
-        if has_last_entry && (!stream.is_forked || fetched_sequence >= Some(last)) {
-            return Ok(());
-        }
-        let resume_sequence = fetched_sequence.filter(|sequence| *sequence < last);
-        // Walk backwards in growing steps until a step is before the fork and brings nothing new.
-        let (mut end, mut length) = (last, INITIAL_SEARCH_LENGTH);
+        let (first, mut sequence, mut hash) = (range.sequences.first, range.sequences.last, range.last_hash);
+        let (mut length, mut fetched_sequence, mut has_expiry) = (INITIAL_SEARCH_LENGTH, None, false);
         loop {
-            let start = end.saturating_sub(length).max(first);
-            let has_new_record = self.fetch_spans(peer, [(stream.key, SequenceRange::new(start, end))].into()).await?;
-            let fork_sequence = self.store.find_fork(&stream.key).await?.map(|fork| fork.sequence);
-            if start == first
-                || (!has_new_record && resume_sequence.or(fork_sequence).is_some_and(|sequence| start <= sequence))
-            {
-                break;
+            match self.store.find_entry(&key, sequence, &hash).await? {
+                Some((held, _)) if held.sequences.first <= first => return Ok(()),
+                Some((held, is_expired)) => {
+                    has_expiry |= is_expired;
+                    (sequence, hash) = (held.sequences.first - 1, held.previous_hash);
+                }
+                None if fetched_sequence.replace(sequence) != Some(sequence) => {
+                    let sequences = SequenceRange::new(sequence.saturating_sub(length).max(first), sequence);
+                    has_expiry |= self.fetch_spans(peer, [(key, sequences)].into()).await?;
+                    length = length.saturating_mul(2);
+                }
+                // Expired entries have no hashes to follow, so all earlier records are fetched.
+                None if has_expiry => {
+                    return self.fetch_spans(peer, [(key, SequenceRange::new(first, sequence))].into()).await.map(drop);
+                }
+                None => {
+                    return Err(TransferError::Peer(format!(
+                        "it no longer holds entry {sequence} of chain {}",
+                        key.chain
+                    )));
+                }
             }
-            (end, length) = (start - 1, length * 2);
         }
-        self.repair.branches.0.lock().insert(cache_key, last);
-        Ok(())
     }
 }
