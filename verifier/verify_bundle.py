@@ -487,7 +487,7 @@ def read_entries(
             pose = tuple(wrap_signed(value + rows.read_zigzag(), 32) for value in pose)
         subjects = rows.read_list(read_name_reference, 1024) if flags & 0x40 else []
         subject_count += len(subjects)
-        require(subject_count <= 262_144, "a segment has more than 262144 subjects")
+        require(subject_count <= 327_680, "a segment has more than 327680 subjects")
         citation_count = rows.read_varint(1024) if flags & 0x02 else 0
         citations = [read_citation(rows, chains, hlc) for _ in range(citation_count)]
 

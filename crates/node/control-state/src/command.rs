@@ -81,6 +81,12 @@ pub enum Command {
     SetFixedLocation { robot: RobotId, location: FixedLocation },
     /// As `AddNode`, but the node is down until it serves, so that new shards prefer the others.
     JoinNode(NewNode),
+    /// As `RegisterChain`, on the proof of the genesis entry, which names `robot`. Another robot that
+    /// has registered `chain` without that proof loses it.
+    RegisterProvenChain { robot: RobotId, chain: ChainId, time: i64 },
+    /// As `AddRobotKey`, for a key entry that the robot's key `introduced_by` has sealed. The new key
+    /// inherits any revocation of that key.
+    IntroduceRobotKey { robot: RobotId, public_key: PublicKey, introduced_by: KeyId, time: i64 },
 }
 
 impl Command {
@@ -92,7 +98,9 @@ impl Command {
                 | Self::UpdateSite(_)
                 | Self::EnrollRobot(_)
                 | Self::RegisterChain { .. }
+                | Self::RegisterProvenChain { .. }
                 | Self::AddRobotKey { .. }
+                | Self::IntroduceRobotKey { .. }
                 | Self::RevokeRobotKey { .. }
                 | Self::MoveRobot { .. }
                 | Self::RetireRobot { .. }

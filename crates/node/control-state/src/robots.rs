@@ -315,6 +315,33 @@ impl Robots {
         Ok(())
     }
 
+    pub(crate) fn register_proven_chain(&mut self, id: RobotId, chain: ChainId, time: i64) -> Result<(), CommandError> {
+        if let Some(owner) = self.by_chain.get(&chain).copied().filter(|owner| *owner != id) {
+            self.by_chain.remove(&chain);
+            self.get_mut(owner)?.chains.retain(|registered| registered.id != chain);
+        }
+        self.register_chain(id, chain, time)
+    }
+
+    pub(crate) fn introduce_key(
+        &mut self,
+        id: RobotId,
+        public_key: PublicKey,
+        introduced_by: KeyId,
+        time: i64,
+    ) -> Result<(), CommandError> {
+        let robot = self.get_mut(id)?;
+        let introducer = robot.get_key(introduced_by).ok_or_else(|| CommandError::not_found("key", introduced_by))?;
+        let Some(revocation) = introducer.revocation.clone().filter(|_| robot.get_key(public_key.get_id()).is_none())
+        else {
+            return self.add_key(id, public_key, time);
+        };
+        // The holder of a revoked key must not use up the keys of the robot's replacement.
+        validate_length("key list of a revoked robot", robot.keys.len() + 1, MAX_KEYS_PER_ROBOT / 2)?;
+        self.add_key(id, public_key, time)?;
+        self.revoke_key(id, Some(public_key.get_id()), revocation.time, revocation.reason)
+    }
+
     pub(crate) fn revoke_key(
         &mut self,
         id: RobotId,

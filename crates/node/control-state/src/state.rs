@@ -172,6 +172,12 @@ impl ControlState {
             Command::UpdateSite(update) => self.update_site(update),
             Command::RegisterChain { robot, chain, time } => self.robots.register_chain(robot, chain, time),
             Command::AddRobotKey { robot, public_key, time } => self.robots.add_key(robot, public_key, time),
+            Command::RegisterProvenChain { robot, chain, time } => {
+                self.robots.register_proven_chain(robot, chain, time)
+            }
+            Command::IntroduceRobotKey { robot, public_key, introduced_by, time } => {
+                self.robots.introduce_key(robot, public_key, introduced_by, time)
+            }
             Command::RevokeRobotKey { robot, key, time, reason } => self.robots.revoke_key(robot, key, time, reason),
             Command::MoveRobot { robot, site, time } => self.move_robot(robot, site, time),
             Command::RetireRobot { robot, time } => self.retire_robot(robot, time),

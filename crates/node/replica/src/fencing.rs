@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::context::Context;
+use crate::ingest::list_rotating_robots;
 
 /// How long a request waits for this node's control state to reach the caller's version.
 const VERSION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -150,19 +151,28 @@ impl Context {
             placements.push(if is_accepted { Placement::Durable } else { Placement::Fenced });
             is_accepted
         });
-        let insertion = self.store.insert(records, priority);
-        let context = self.clone();
-        async move {
-            context.report_forks(&insertion.await?).await;
-            Ok(placements)
-        }
+        let insertion = self.submit_records(records, priority);
+        async move { insertion.await.map(|()| placements) }
     }
 
     /// Stores records that were fetched from a peer. They count towards no quorum, so no epoch applies.
     pub async fn insert_copies(self: &Arc<Self>, records: Vec<StoredRecord>) -> Result<(), StoreError> {
-        let outcomes = self.store.insert(records, Priority::Bulk).await?;
-        self.report_forks(&outcomes).await;
-        Ok(())
+        self.submit_records(records, Priority::Bulk).await
+    }
+
+    /// Submits `records` to the store now. The future acts on their forks and key entries once they are durable.
+    fn submit_records(
+        self: &Arc<Self>,
+        records: Vec<StoredRecord>,
+        priority: Priority,
+    ) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
+        let (context, rotating_robots) = (self.clone(), list_rotating_robots(&records));
+        let insertion = self.store.insert(records, priority);
+        async move {
+            context.report_forks(&insertion.await?).await;
+            context.ingest.unchecked_robots.add_robots(rotating_robots);
+            Ok(())
+        }
     }
 
     /// Removes the data of `robot` if `is_removable` holds at a moment when no write is being accepted.

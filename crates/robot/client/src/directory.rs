@@ -84,7 +84,11 @@ impl RobotDirectory {
 
     /// Removes a key that has been rotated out, so that it cannot sign again.
     pub(crate) fn remove_signing_key(&self, key_id: KeyId) -> Result<(), ClientError> {
-        let path = self.path.join(get_signing_key_file_name(key_id));
+        self.remove_file(&get_signing_key_file_name(key_id))
+    }
+
+    pub(crate) fn remove_file(&self, name: &str) -> Result<(), ClientError> {
+        let path = self.path.join(name);
         match self.file_system.remove_file(&path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(ClientError::from_io(&path)(error)),
             _ => Ok(()),

@@ -15,6 +15,8 @@ use crate::spool::{EncodedSegment, SegmentDescriptor, SpoolContents, SpoolWriter
 use crate::{ClientError, RecordError, RobotConfig, RobotDirectory, RobotOptions};
 
 const GENESIS_FILE_NAME: &str = "genesis.segment";
+/// Exists until the genesis segment is in the spool. A chain that started from it twice would be forked.
+const UNUSED_GENESIS_FILE_NAME: &str = "genesis.unused";
 
 /// What the cluster registers for a robot.
 pub struct Enrollment {
@@ -54,6 +56,7 @@ impl Enrollment {
         let mut writer = ChainWriter::start_chain(platform, key, genesis.clone(), 0);
         writer.record_shutdown();
         let (segment, _) = writer.take_closed_segments().remove(0).encode(Compression::Fast);
+        directory.write_file(UNUSED_GENESIS_FILE_NAME, &segment.descriptor.chain.0)?;
         directory.write_file(GENESIS_FILE_NAME, &segment.bytes)?;
         Ok(Self::new(directory, genesis, segment))
     }
@@ -79,13 +82,15 @@ impl Enrollment {
                 return self.directory.write_config(&RobotConfig { nodes, ..config? });
             }
         }
+        let is_unused = self.directory.read_file(UNUSED_GENESIS_FILE_NAME)?.is_some_and(|chain| chain == self.chain.0);
         let spool = self.directory.lock_spool()?;
         let mut contents = SpoolContents::read(&spool)?;
         contents.repair(&spool)?;
-        if contents.head.is_none_or(|(_, head)| head.chain != self.chain) {
+        if is_unused && contents.head.is_none_or(|(_, head)| head.chain != self.chain) {
             let segment = EncodedSegment { descriptor: self.descriptor, bytes: self.genesis_segment.clone() };
             SpoolWriter::new(spool, contents.next_file_number).append_segments(&[segment], None)?;
         }
+        self.directory.remove_file(UNUSED_GENESIS_FILE_NAME)?;
         let Genesis { fleet, robot: name, .. } = self.genesis.clone();
         self.directory.write_config(&RobotConfig { fleet, name, options, nodes })
     }

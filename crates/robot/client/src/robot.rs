@@ -62,6 +62,7 @@ impl Robot {
         let shared = Arc::new(Shared {
             chain: robot.chain.get_head().chain,
             identity: TlsIdentity::new(&robot.identity_key),
+            identity_key: robot.identity_key,
             recording: Mutex::new(Recording {
                 chain: robot.chain,
                 spool_bytes: robot.index.get_file_bytes(),
@@ -79,6 +80,7 @@ impl Robot {
                 anchor_needed_after: None,
                 clock_file: robot.clock_file,
                 is_forked: false,
+                unknown_keys: Default::default(),
                 hedge_count: 0,
                 upload_error: None,
             }),

@@ -1,9 +1,10 @@
 //! The state that a robot's handle and tasks share.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use cbb_format::ChainId;
+use cbb_format::{ChainId, KeyId, SigningKey};
 use cbb_platform::Platform;
 use cbb_protocol::TlsIdentity;
 use cbb_protocol::robot::NodeContact;
@@ -41,6 +42,8 @@ pub(crate) struct Uplink {
     pub anchor_needed_after: Option<u64>,
     pub clock_file: Option<crate::clock_file::ClockFile>,
     pub is_forked: bool,
+    /// The signing keys whose key entry the cluster will not receive.
+    pub unknown_keys: BTreeSet<KeyId>,
     pub hedge_count: u64,
     pub upload_error: Option<String>,
 }
@@ -51,6 +54,7 @@ pub(crate) struct Shared {
     pub config: RobotConfig,
     pub chain: ChainId,
     pub identity: TlsIdentity,
+    pub identity_key: SigningKey,
     pub observer: Arc<dyn Observer>,
     /// No code holds two of these three locks at once.
     pub recording: Mutex<Recording>,

@@ -10,6 +10,8 @@ pub const MAX_SUBJECTS: usize = 1024;
 pub const MAX_NAME_BYTES: usize = 255;
 /// Entries in one segment.
 pub const MAX_SEGMENT_ENTRIES: usize = 65_536;
+/// Subjects in one segment. A repeated subject takes one byte, and much more once it is decoded.
+pub const MAX_SEGMENT_SUBJECTS: usize = 320 << 10;
 /// Seals in one segment.
 pub const MAX_SEGMENT_SEALS: usize = 1024;
 /// Uncompressed bytes in the header section of one segment.

@@ -87,6 +87,12 @@ pub enum Refusal {
     Deferred { cause: String, retry_after_ms: u32 },
 }
 
+/// Returns the `cause` of [`Refusal::Deferred`] for a seal whose key a confirmed registry lacks. Robots compare it,
+/// so the text is part of the protocol.
+pub fn describe_unknown_key(key_id: cbb_format::KeyId) -> String {
+    format!("key_id={key_id} is not registered for this robot")
+}
+
 /// An overloaded node's limit on one robot's live segments, other than expedited ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Throttle {

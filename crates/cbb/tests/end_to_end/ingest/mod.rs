@@ -1,6 +1,7 @@
 //! What a node does with each kind of segment that a robot can send.
 
 pub mod raw_robot;
+mod registration;
 
 use bytes::Bytes;
 use cbb_fleet_simulator::NodeFaults;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::QUORUM_SIZE;
-use cbb_format::{Finding, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
+use cbb_format::{ChainId, Finding, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
 use cbb_protocol::robot::Holdings;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -120,18 +120,21 @@ impl Context {
 
     /// Returns the sealed entries that neither the robot nor this node holds, and that no finding names.
     fn find_unexplained_sequences(&self, robot: RobotId, holdings: &Holdings) -> SequenceSet {
-        let sealed: SequenceSet =
-            holdings.sealed_count.checked_sub(1).map(|last| SequenceRange::new(0, last)).into_iter().collect();
-        let mut missing = sealed.subtract(&holdings.held);
+        self.find_missing_sequences(robot, holdings.chain, holdings.sealed_count).subtract(&holdings.held)
+    }
+
+    /// Returns those of the first `entry_count` entries of `chain` that this node lacks and no finding names.
+    pub(super) fn find_missing_sequences(&self, robot: RobotId, chain: ChainId, entry_count: u64) -> SequenceSet {
+        let mut missing: SequenceSet =
+            entry_count.checked_sub(1).map(|last| SequenceRange::new(0, last)).into_iter().collect();
         for class in [StreamClass::Sealed, StreamClass::AfterRevocation] {
-            missing = missing.subtract(&self.list_held_sequences(&StreamKey { robot, chain: holdings.chain, class }));
+            missing = missing.subtract(&self.list_held_sequences(&StreamKey { robot, chain, class }));
         }
         let state = self.control.get_state();
         let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
         findings
             .filter(|finding| {
-                matches!(finding.kind, FindingKind::Gap | FindingKind::RecorderLoss)
-                    && finding.chain == Some(holdings.chain)
+                matches!(finding.kind, FindingKind::Gap | FindingKind::RecorderLoss) && finding.chain == Some(chain)
             })
             .filter_map(|finding| finding.sequences)
             .for_each(|range| missing.remove(range));

@@ -3,33 +3,46 @@
 mod declarations;
 mod holes;
 mod pipeline;
+mod proposals;
 mod registration;
 mod session;
 mod session_table;
+mod stored_proofs;
 mod verification;
 
 use std::sync::Arc;
 
 pub use self::pipeline::SubmitError;
 pub use self::session_table::ConnectedRobot;
+pub(crate) use self::stored_proofs::list_rotating_robots;
 use crate::context::Context;
 
 pub(crate) struct Ingest {
     pub sessions: session_table::SessionTable,
     pipelines: pipeline::Pipelines,
-    registrations: registration::Registrations,
+    pub unchecked_robots: stored_proofs::UncheckedRobots,
+    proposals: proposals::Proposals,
+    deferred_chains: registration::DeferredChains,
 }
 
 impl Ingest {
     pub fn new(event_loop_count: usize) -> (Self, pipeline::Queues) {
         let (pipelines, queues) = pipeline::Pipelines::new(event_loop_count);
-        (Self { sessions: Default::default(), pipelines, registrations: Default::default() }, queues)
+        let ingest = Self {
+            sessions: Default::default(),
+            pipelines,
+            unchecked_robots: Default::default(),
+            proposals: Default::default(),
+            deferred_chains: Default::default(),
+        };
+        (ingest, queues)
     }
 }
 
 pub(crate) fn start(context: &Arc<Context>, queues: pipeline::Queues) {
     pipeline::start(context, queues);
-    registration::start(context);
+    proposals::start(context);
+    stored_proofs::start(context);
     holes::start(context);
     session_table::start(context);
     let handler_context = context.clone();

@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_format::{ChainRange, RobotId, Segment, StoredRecord};
 use cbb_platform::{EventLoopKind, Permit, WorkClass, get_event_loop_index};
-use cbb_protocol::robot::{NodeMessage, Refusal};
+use cbb_protocol::robot::{NodeMessage, Refusal, describe_unknown_key};
 use cbb_storage::Priority;
 use futures::future::Either;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::session_table::Session;
-use super::verification::{Candidate, Verdict, verify_segments};
+use super::verification::{Candidate, Origin, Verdict, verify_segments};
 use crate::context::Context;
 use crate::scheduler::{get_cost, get_flow};
 use crate::{WriteError, stats};
@@ -186,12 +186,13 @@ fn start_verification(
     uploads: &[Upload],
     next_inline_time: &mut Instant,
 ) -> impl Future<Output = Vec<Verdict>> + use<> {
-    let candidates: Vec<_> = uploads.iter().map(|upload| Candidate::new(upload.session.robot, &upload.bytes)).collect();
+    let candidates: Vec<_> =
+        uploads.iter().map(|upload| Candidate::new(upload.session.robot, &upload.bytes, Origin::Robot)).collect();
     let is_small = candidates.iter().map(Candidate::get_uncompressed_length).sum::<usize>() <= MAX_INLINE_BYTES;
-    let (received_at, start) = (context.get_receipt_time(), Instant::now());
+    let (state, received_at, start) = (context.control.get_state(), context.get_receipt_time(), Instant::now());
     let work_class = match class {
         UploadClass::Live if start >= *next_inline_time && is_small => {
-            let verdicts = verify_segments(context, candidates, received_at);
+            let verdicts = verify_segments(context, &state, candidates, received_at);
             *next_inline_time = start + start.elapsed() * INLINE_TIME_DIVISOR;
             return Either::Left(std::future::ready(verdicts));
         }
@@ -199,7 +200,9 @@ fn start_verification(
     };
     let job_context = context.clone();
     Either::Right(
-        context.platform.run_blocking(work_class, move || verify_segments(&job_context, candidates, received_at)),
+        context
+            .platform
+            .run_blocking(work_class, move || verify_segments(&job_context, &state, candidates, received_at)),
     )
 }
 
@@ -224,11 +227,8 @@ async fn process_batch(
                 let task_context = context.clone();
                 context.tasks.spawn(async move {
                     let context = task_context;
-                    match context
-                        .resolve_verdict(upload.session.robot, &upload.bytes, *verdict, &upload.session.description)
-                        .await
-                        .and_then(|record| context.defer_unregistered_chain(record))
-                    {
+                    let Session { robot, description, .. } = &*upload.session;
+                    match context.resolve_verdict(*robot, &upload.bytes, *verdict, Origin::Robot, description).await {
                         Ok(record) => save_uploads(&context, class, vec![upload], vec![record], Instant::now()).await,
                         Err(refusal) => {
                             upload.refuse(&context, refusal);
@@ -299,17 +299,30 @@ impl Context {
     ) -> Result<ChainRange, SubmitError> {
         let flow = get_flow(WorkClass::Repair, self.get_robot_site(robot));
         let _permit = self.platform.scheduler.transfers.acquire(flow, bytes.len()).await;
-        let candidates = vec![Candidate { may_be_unsealed: true, ..Candidate::new(robot, &bytes) }];
-        let (context, received_at) = (self.clone(), self.get_receipt_time());
-        let verdict = self
-            .platform
-            .run_blocking(WorkClass::Repair, move || verify_segments(&context, candidates, received_at).remove(0))
-            .await;
-        let record =
-            self.resolve_verdict(robot, &bytes, verdict, submitted_by).await.map_err(|refusal| match refusal {
-                Refusal::Invalid { cause } => SubmitError::Invalid(cause),
-                Refusal::Unavailable { cause, .. } | Refusal::Deferred { cause, .. } => SubmitError::Unavailable(cause),
-            })?;
+        let result = self.save_salvaged_segment(robot, &bytes, submitted_by).await;
+        // Nobody can prove the key of a spool without its key entry, so the entries count as unsealed.
+        if let Err(SubmitError::Unavailable(cause)) = &result
+            && let Ok(segment) = Segment::parse(bytes)
+            && segment.seals.iter().any(|seal| *cause == describe_unknown_key(seal.key_id))
+        {
+            self.save_salvaged_segment(robot, &segment.replace_seals(&[]), submitted_by).await?;
+            return Err(SubmitError::Invalid(format!("{cause}; the entries are saved without their seals")));
+        }
+        result
+    }
+
+    async fn save_salvaged_segment(
+        self: &Arc<Self>,
+        robot: RobotId,
+        bytes: &Bytes,
+        submitted_by: &str,
+    ) -> Result<ChainRange, SubmitError> {
+        let verdict = self.verify_segment(robot, bytes, Origin::Salvage).await;
+        let result = self.resolve_verdict(robot, bytes, verdict, Origin::Salvage, submitted_by).await;
+        let record = result.map_err(|refusal| match refusal {
+            Refusal::Invalid { cause } => SubmitError::Invalid(cause),
+            Refusal::Unavailable { cause, .. } | Refusal::Deferred { cause, .. } => SubmitError::Unavailable(cause),
+        })?;
         let range = record.get_summary().range;
         self.save_records(vec![record]).await?;
         Ok(range)

@@ -1,93 +1,41 @@
 //! Acts on a verdict that concerns the control plane: a defect, a new chain, a new key or a quota.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_consensus::ControlError;
-use cbb_control_state::{Command, ControlState, MAX_CHAINS_PER_ROBOT, Robot};
+use cbb_control_state::{ControlState, MAX_CHAINS_PER_ROBOT};
 use cbb_format::{
-    ChainId, Finding, FindingKind, KeyId, RobotId, Segment, SequenceRange, SiteId, StoredRecord, StreamClass, StreamKey,
+    ChainId, Finding, FindingKind, KeyId, RobotId, Segment, SequenceRange, StoredRecord, StreamClass, StreamKey,
 };
-use cbb_protocol::robot::Refusal;
-use cbb_storage::StreamStatus;
+use cbb_protocol::robot::{Refusal, describe_unknown_key};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::verification::{Defect, Verdict, VerifiedSegment};
+use super::proposals::{CONTROL_TIMEOUT, Registration};
+use super::verification::{Defect, Origin, Verdict, VerifiedSegment};
 use crate::context::Context;
 
 const DEFERRAL_MS: u32 = 1000;
-const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long the segments of an unregistered chain are deferred. It covers an election; after it,
-/// recording continues without the control plane.
+/// How long the segments of an unregistered chain wait for its genesis entry. After it, the robot's seal
+/// registers the chain.
 const MAX_CHAIN_DEFERRAL: Duration = Duration::from_secs(8);
 const CHAIN_RETRY_MS: u32 = 100;
-const PROPOSAL_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_PENDING_REGISTRATIONS: usize = 16_384;
 
-/// Something that a saved segment shows and the registry lacks. Saving does not wait for it.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Registration {
-    Chain(RobotId, ChainId),
-    Zone(SiteId, String),
-}
-
+/// For each robot, the unregistered chain whose segments were deferred first, and since when.
 #[derive(Default)]
-pub(super) struct Registrations {
-    pending: Mutex<BTreeSet<Registration>>,
-    has_pending: Notify,
-    /// For each robot, the unregistered chain whose segments were deferred first, and since when.
-    deferred_chains: Mutex<BTreeMap<RobotId, (ChainId, Instant)>>,
-}
+pub(super) struct DeferredChains(Mutex<BTreeMap<RobotId, (ChainId, Instant)>>);
 
-impl Registrations {
-    /// Whether a segment of `stream` should wait for its chain's registration. No query finds an
-    /// acknowledged entry of an unregistered chain, and a live segment can precede the genesis entry.
+impl DeferredChains {
+    /// Whether a segment of the unregistered `stream` should wait, because a live segment can precede the genesis entry.
     fn should_defer(&self, state: &ControlState, stream: StreamKey) -> bool {
-        if state.robots.get_by_chain(&stream.chain).is_some() {
-            return false;
-        }
-        let mut deferred_chains = self.deferred_chains.lock();
+        let mut deferred_chains = self.0.lock();
         let (chain, since) = deferred_chains.entry(stream.robot).or_insert((stream.chain, Instant::now()));
         if state.robots.get_by_chain(chain).is_some() {
             (*chain, *since) = (stream.chain, Instant::now());
         }
         since.elapsed() < MAX_CHAIN_DEFERRAL
-    }
-
-    fn add(&self, registration: Registration) {
-        let mut pending = self.pending.lock();
-        if pending.len() < MAX_PENDING_REGISTRATIONS && pending.insert(registration) {
-            self.has_pending.notify_one();
-        }
-    }
-}
-
-pub(super) fn start(context: &Arc<Context>) {
-    context.tasks.spawn(propose_registrations(context.clone()));
-}
-
-async fn propose_registrations(context: Arc<Context>) {
-    let registrations = &context.ingest.registrations;
-    loop {
-        registrations.has_pending.notified().await;
-        let (pending, time) = (registrations.pending.lock().clone(), context.get_approximate_time());
-        let create_command = |registration: &Registration| match registration.clone() {
-            Registration::Chain(robot, chain) => Command::RegisterChain { robot, chain, time },
-            Registration::Zone(site, zone) => Command::ObserveZones { site, zones: vec![zone] },
-        };
-        let results = context.control.propose_all(pending.iter().map(create_command).collect()).await;
-        for (registration, result) in pending.iter().zip(results) {
-            if matches!(result, Ok(_) | Err(ControlError::Refused(_))) {
-                registrations.pending.lock().remove(registration);
-            } else {
-                registrations.has_pending.notify_one();
-            }
-        }
-        tokio::time::sleep(PROPOSAL_INTERVAL).await;
     }
 }
 
@@ -99,7 +47,7 @@ impl Context {
     /// Returns the record if it can be saved without [`Context::resolve_verdict`].
     pub(super) fn accept_routine_segment(&self, mut verdict: Verdict) -> Result<StoredRecord, Box<Verdict>> {
         for (site, zone) in verdict.iter_mut().flat_map(|segment| std::mem::take(&mut segment.new_zones)) {
-            self.ingest.registrations.add(Registration::Zone(site, zone));
+            self.ingest.proposals.add_registration(Registration::Zone(site, zone));
         }
         match verdict {
             Ok(segment)
@@ -108,19 +56,6 @@ impl Context {
                 Ok(segment.record)
             }
             other => Err(Box::new(other)),
-        }
-    }
-
-    /// Registers the chain of `stream` if this node holds its genesis entry and the registry lacks it.
-    pub(crate) fn register_held_chain(&self, state: &ControlState, stream: &StreamStatus) {
-        let StreamKey { robot, chain, class } = stream.key;
-        let has_room = |robot: &Arc<Robot>| !robot.is_recorder && robot.chains.len() < MAX_CHAINS_PER_ROBOT;
-        if state.robots.get_by_chain(&chain).is_none()
-            && class != StreamClass::Unsealed
-            && stream.ranges.iter().any(|range| range.sequences.first == 0)
-            && state.robots.get(robot).is_some_and(has_room)
-        {
-            self.ingest.registrations.add(Registration::Chain(robot, chain));
         }
     }
 
@@ -134,48 +69,73 @@ impl Context {
         self: &Arc<Self>,
         robot: RobotId,
         bytes: &Bytes,
-        verdict: Verdict,
+        mut verdict: Verdict,
+        origin: Origin,
         submitted_by: &str,
     ) -> Result<StoredRecord, Refusal> {
-        let verdict = match self.accept_routine_segment(verdict) {
-            Ok(record) => return Ok(record),
-            Err(verdict) => *verdict,
-        };
-        match verdict {
-            Ok(segment) => self.register_segment(segment, submitted_by).await,
-            Err(Defect::Invalid { cause, is_signed }) => {
+        if let Err(Defect::UnknownKey(key_id)) = verdict {
+            let has_key = || self.get_provisional_state(Some(robot)).robots.get_by_key_id(key_id).is_some();
+            if !has_key()
+                && !matches!(tokio::time::timeout(CONTROL_TIMEOUT, self.control.confirm_version()).await, Ok(Ok(_)))
+            {
+                return Err(defer(format!("key_id={key_id} is not in this node's registry, which no leader confirms")));
+            }
+            if has_key() {
+                verdict = self.verify_segment(robot, bytes, origin).await;
+            }
+        }
+        let record = match self.accept_routine_segment(verdict).map_err(|verdict| *verdict) {
+            Ok(record) => record,
+            Err(Ok(segment)) => {
+                if origin == Origin::Robot {
+                    self.admit_upload(&segment)?;
+                }
+                self.register_segment(&segment, submitted_by).await?;
+                segment.record
+            }
+            Err(Err(Defect::Invalid { cause, is_signed })) => {
                 self.report_invalid_segment(robot, bytes, &cause, is_signed, submitted_by).await;
-                Err(Refusal::Invalid { cause })
+                return Err(Refusal::Invalid { cause });
             }
-            Err(Defect::UnknownKey(key_id)) => {
+            Err(Err(Defect::UnknownKey(key_id))) => {
                 self.report_unknown_key(robot, bytes, key_id, submitted_by).await;
-                Err(defer(format!("key_id={key_id} is not registered for this robot")))
+                return Err(defer(describe_unknown_key(key_id)));
             }
-        }
-    }
-
-    /// Refuses a robot's `record` for now if its chain awaits registration.
-    pub(super) fn defer_unregistered_chain(&self, record: StoredRecord) -> Result<StoredRecord, Refusal> {
-        let stream = record.get_summary().stream;
-        if self.ingest.registrations.should_defer(&self.control.get_state(), stream) {
-            let cause = format!("chain {} is not registered yet", stream.chain);
-            return Err(Refusal::Deferred { cause, retry_after_ms: CHAIN_RETRY_MS });
-        }
+        };
+        self.wait_for_registrations(robot).await;
         Ok(record)
     }
 
-    async fn register_segment(&self, segment: VerifiedSegment, submitted_by: &str) -> Result<StoredRecord, Refusal> {
-        let VerifiedSegment { record, new_keys, is_chain_registered, .. } = segment;
-        let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
-        if self.is_suspect(&record) && !self.quotas.charge_suspect(stream.robot, record.get_length()) {
+    /// Defers a robot's segment if its chain awaits its genesis entry, or its quota is used up.
+    fn admit_upload(&self, segment: &VerifiedSegment) -> Result<(), Refusal> {
+        let (record, summary) = (&segment.record, segment.record.get_summary());
+        if !segment.is_chain_registered
+            && summary.range.sequences.first > 0
+            && self.ingest.deferred_chains.should_defer(&self.control.get_state(), summary.stream)
+        {
+            let cause = format!("chain {} is not registered yet", summary.stream.chain);
+            return Err(Refusal::Deferred { cause, retry_after_ms: CHAIN_RETRY_MS });
+        }
+        if self.is_suspect(record) && !self.quotas.charge_suspect(summary.stream.robot, record.get_length()) {
             return Err(defer("the quota for a forked chain or a revoked key is used up".to_owned()));
         }
-        let state = self.control.get_state();
-        let has_other_chain = state
-            .robots
-            .get(stream.robot)
-            .is_some_and(|robot| robot.chains.iter().any(|chain| chain.id != stream.chain));
+        Ok(())
+    }
+
+    /// Reports what `segment` shows, and proposes its chain and keys.
+    pub(super) async fn register_segment(&self, segment: &VerifiedSegment, submitted_by: &str) -> Result<(), Refusal> {
+        let VerifiedSegment { record, new_keys, is_chain_registered, .. } = segment;
+        let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
+        let (state, robot) = (self.control.get_state(), stream.robot);
+        let chains = state.robots.get(robot).map_or(&[][..], |robot| &robot.chains);
+        let has_other_chain = chains.iter().any(|chain| chain.id != stream.chain);
         let finding = match stream.class {
+            // The holder of a revoked key must not use up the chains of the robot's replacement.
+            StreamClass::AfterRevocation if !is_chain_registered && chains.len() >= MAX_CHAINS_PER_ROBOT / 2 => {
+                return Err(Refusal::Invalid {
+                    cause: format!("a revoked key cannot add a chain to a robot with chain_count={}", chains.len()),
+                });
+            }
             StreamClass::AfterRevocation => {
                 let detail = "segments of the chain are sealed with a revoked key, and give no coverage";
                 let streams = self.store.get_ranges(&stream);
@@ -214,29 +174,24 @@ impl Context {
                 return Err(self.create_unavailable_refusal("the node cannot record a finding".to_owned()));
             }
         }
-        // A chain id is the hash of a genesis entry that names its robot, so only that entry proves ownership.
-        if !is_chain_registered && sequences.first == 0 {
-            // Queries return only registered chains. Without a majority, `register_held_chain` catches up.
-            let command =
-                Command::RegisterChain { robot: stream.robot, chain: stream.chain, time: self.get_approximate_time() };
-            let _ = tokio::time::timeout(CONTROL_TIMEOUT, self.control.propose(command)).await;
-        }
-        // The robot discards the key entry once it is acknowledged, so the key must be registered first.
-        for public_key in new_keys {
-            let command = Command::AddRobotKey { robot: stream.robot, public_key, time: self.get_approximate_time() };
-            match tokio::time::timeout(CONTROL_TIMEOUT, self.control.propose(command)).await {
-                Ok(Ok(_)) => {}
-                Ok(Err(error)) => {
-                    return Err(defer(format!("cannot register public_key={public_key}: {error}")));
-                }
-                Err(_) => {
-                    return Err(defer(format!(
-                        "cannot register public_key={public_key}: the control plane has no majority"
-                    )));
-                }
+        let chain = Registration::Chain { robot, chain: stream.chain, has_genesis: sequences.first == 0 };
+        let keys =
+            new_keys.iter().map(|&(public_key, introduced_by)| Registration::Key { robot, public_key, introduced_by });
+        let has_seal_of = |key_id| {
+            Segment::parse(record.segment.clone())
+                .is_ok_and(|segment| segment.seals.iter().any(|seal| seal.key_id == key_id))
+        };
+        for registration in (!is_chain_registered).then_some(chain).into_iter().chain(keys) {
+            // The segment is readable without a key that only later segments use.
+            let is_needed =
+                !matches!(&registration, Registration::Key { public_key, .. } if !has_seal_of(public_key.get_id()));
+            if let Err(error) = self.propose_registration(registration)
+                && is_needed
+            {
+                return Err(Refusal::Invalid { cause: format!("cannot register the segment's chain or key: {error}") });
             }
         }
-        Ok(record)
+        Ok(())
     }
 
     async fn report_invalid_segment(
@@ -265,22 +220,12 @@ impl Context {
         self.report_finding(finding).await;
     }
 
-    /// Reports the key unless a key entry that introduces it could still arrive or be registered.
+    /// Reports a key that the confirmed registry lacks, unless a key entry that introduces it could still arrive.
     async fn report_unknown_key(&self, robot: RobotId, bytes: &Bytes, key_id: KeyId, submitted_by: &str) {
         let Ok(segment) = Segment::parse(bytes.clone()) else {
             return;
         };
-        let stream = StreamKey { robot, chain: segment.chain, class: StreamClass::Sealed };
-        let earlier_entries = segment.sequences.first.checked_sub(1).map(|last| SequenceRange::new(0, last));
-        if earlier_entries.is_some_and(|range| !self.list_held_sequences(&stream).covers(range)) {
-            return;
-        }
-        let is_confirmed = tokio::time::timeout(CONTROL_TIMEOUT, self.control.confirm_version())
-            .await
-            .is_ok_and(|result| result.is_ok());
-        if is_confirmed
-            && self.control.get_state().robots.get(robot).is_some_and(|robot| robot.get_key(key_id).is_none())
-        {
+        if self.find_missing_sequences(robot, segment.chain, segment.sequences.first).is_empty() {
             let finding = Finding {
                 discriminator: u64::from_le_bytes(key_id.0),
                 submitted_by: submitted_by.to_owned(),

@@ -1,6 +1,7 @@
 //! Verifies a batch of segments against the registry. It does no I/O.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cbb_control_state::{ControlState, Robot};
@@ -10,6 +11,7 @@ use cbb_format::{
     DecodedSegment, FormatError, KeyId, PublicKey, RobotId, Segment, SiteId, StoredRecord, StreamClass, StreamKey,
     Summary, Timestamp, decode_batch,
 };
+use cbb_platform::WorkClass;
 
 use crate::context::Context;
 
@@ -23,14 +25,23 @@ pub(super) struct Candidate {
     /// The robot that the connection or the submitting user names.
     pub robot: RobotId,
     pub segment: Result<Segment, FormatError>,
-    /// Whether a segment without any seal is accepted, as the tail of a salvaged spool.
-    pub may_be_unsealed: bool,
+    pub origin: Origin,
+}
+
+/// Where a segment comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Robot,
+    /// A user delivers it. It can be a tail without any seal.
+    Salvage,
+    /// This node holds it. Retention can have redacted it.
+    Store,
 }
 
 impl Candidate {
-    /// Parses the envelope of a segment that must end with a seal.
-    pub fn new(robot: RobotId, bytes: &Bytes) -> Self {
-        Self { robot, segment: Segment::parse(bytes.clone()), may_be_unsealed: false }
+    /// Parses the envelope of a segment.
+    pub fn new(robot: RobotId, bytes: &Bytes, origin: Origin) -> Self {
+        Self { robot, segment: Segment::parse(bytes.clone()), origin }
     }
 
     /// Returns the declared size, beyond which nothing is decompressed.
@@ -41,8 +52,8 @@ impl Candidate {
 
 pub(super) struct VerifiedSegment {
     pub record: StoredRecord,
-    /// The keys that its `cbb.key` entries introduce and the registry lacks.
-    pub new_keys: Vec<PublicKey>,
+    /// The keys that its `cbb.key` entries introduce and the registry lacks, each with the key that seals its entry.
+    pub new_keys: Vec<(PublicKey, KeyId)>,
     /// The zones that its entries name and the registry lacks.
     pub new_zones: Vec<(SiteId, String)>,
     pub is_chain_registered: bool,
@@ -75,15 +86,20 @@ struct SealCheck {
 }
 
 /// Returns the verdict on each candidate. `received_at` bounds the time of their arrival.
-pub(super) fn verify_segments(context: &Context, candidates: Vec<Candidate>, received_at: Timestamp) -> Vec<Verdict> {
+pub(super) fn verify_segments(
+    context: &Context,
+    state: &ControlState,
+    candidates: Vec<Candidate>,
+    received_at: Timestamp,
+) -> Vec<Verdict> {
     thread_local!(static BUFFERS: RefCell<Vec<DecodedSegment>> = const { RefCell::new(Vec::new()) });
-    let state = context.control.get_state();
-    let mut verifier =
-        Verifier { context, state: &state, received_at, seal_checks: Vec::with_capacity(candidates.len()) };
+    let mut verifier = Verifier { context, state, received_at, seal_checks: Vec::with_capacity(candidates.len()) };
     let mut verdicts: Vec<Option<Verdict>> = Vec::with_capacity(candidates.len());
     let mut parsed = Vec::with_capacity(candidates.len());
     for (index, candidate) in candidates.into_iter().enumerate() {
-        let result = verifier.parse_candidate(candidate).map(|(robot, segment)| parsed.push((index, robot, segment)));
+        let origin = candidate.origin;
+        let result =
+            verifier.parse_candidate(candidate).map(|(robot, segment)| parsed.push((index, (robot, origin), segment)));
         verdicts.push(result.err().map(Err));
     }
     BUFFERS.with_borrow_mut(|buffers| {
@@ -96,8 +112,13 @@ pub(super) fn verify_segments(context: &Context, candidates: Vec<Candidate>, rec
             buffers.resize_with(buffers.len().max(group.len()), DecodedSegment::default);
             let segments: Vec<_> = group.iter().map(|(_, _, segment)| segment).collect();
             let results = decode_batch(&segments, buffers);
-            for (((index, robot, segment), decoded), result) in group.iter().zip(buffers.iter_mut()).zip(results) {
+            for (((index, (robot, origin), segment), decoded), result) in
+                group.iter().zip(buffers.iter_mut()).zip(results)
+            {
                 verdicts[*index] = Some(match result {
+                    Ok(()) if *origin != Origin::Store && decoded.has_redaction() => {
+                        Err(Defect::invalid("the segment has a redacted payload"))
+                    }
                     Ok(()) => verifier.build_record(*index, robot, segment, decoded),
                     Err(error) => Err(classify_error(robot, segment, &error)),
                 });
@@ -123,6 +144,16 @@ pub(super) fn verify_segments(context: &Context, candidates: Vec<Candidate>, rec
     verdicts.into_iter().map(|verdict| verdict.expect("each candidate was either refused or decoded")).collect()
 }
 
+impl Context {
+    /// Verifies one segment against the registry and the registrations that it still lacks.
+    pub(super) async fn verify_segment(self: &Arc<Self>, robot: RobotId, bytes: &Bytes, origin: Origin) -> Verdict {
+        let (context, candidates) = (self.clone(), vec![Candidate::new(robot, bytes, origin)]);
+        let (state, received_at) = (self.get_provisional_state(Some(robot)), self.get_receipt_time());
+        let verify = move || verify_segments(&context, &state, candidates, received_at).remove(0);
+        self.platform.run_blocking(WorkClass::Repair, verify).await
+    }
+}
+
 /// An order violation is found only after the hashes matched the seals, so a valid seal proves it.
 fn classify_error(robot: &Robot, segment: &Segment, error: &FormatError) -> Defect {
     let is_signed = matches!(error, FormatError::BadOrder { .. })
@@ -144,7 +175,7 @@ impl<'a> Verifier<'a> {
         let robot =
             self.state.robots.get(candidate.robot).ok_or_else(|| Defect::invalid("the robot is not enrolled"))?;
         let segment = candidate.segment.map_err(Defect::invalid)?;
-        if segment.get_final_seal().is_none() && !(candidate.may_be_unsealed && segment.seals.is_empty()) {
+        if segment.get_final_seal().is_none() && !(candidate.origin == Origin::Salvage && segment.seals.is_empty()) {
             return Err(Defect::invalid("the last entry of the segment has no seal"));
         }
         Ok((robot, segment))
@@ -152,11 +183,10 @@ impl<'a> Verifier<'a> {
 
     fn build_record(&mut self, index: usize, robot: &Robot, segment: &Segment, decoded: &DecodedSegment) -> Verdict {
         let is_chain_registered = robot.chains.iter().any(|chain| chain.id == segment.chain);
-        if !is_chain_registered && self.state.robots.get_by_chain(&segment.chain).is_some() {
+        // A chain id is the hash of a genesis entry that names its robot, so that entry overrules another robot's claim.
+        let has_genesis = segment.sequences.first == 0;
+        if !is_chain_registered && !has_genesis && self.state.robots.get_by_chain(&segment.chain).is_some() {
             return Err(Defect::invalid(format!("chain {} belongs to another robot", segment.chain)));
-        }
-        if decoded.has_redaction() {
-            return Err(Defect::invalid("the segment has a redacted payload"));
         }
         let mut introduced_keys = Vec::new();
         for (entry_index, event) in decoded.get_system_events() {
@@ -184,9 +214,9 @@ impl<'a> Verifier<'a> {
         let summary = Summary::extract(stream, segment, decoded, self.received_at, |anchor| {
             context.is_beacon_valid(state, &anchor.beacon)
         });
-        if class != StreamClass::Sealed {
-            introduced_keys.clear();
-        }
+        let add_introducer = |(sequence, public_key)| {
+            Some((public_key, segment.seals.iter().find(|seal| seal.body.sequence >= sequence)?.key_id))
+        };
         let site = robot.get_site().and_then(|site| state.sites.get(site));
         let find_new_zone = |zone: &str| {
             site.filter(|site| !zone.is_empty() && !site.zones.contains(zone)).map(|site| (site.id, zone.to_owned()))
@@ -194,7 +224,7 @@ impl<'a> Verifier<'a> {
         Ok(VerifiedSegment {
             new_zones: decoded.list_zones().filter_map(find_new_zone).collect(),
             record: StoredRecord::new(summary, segment, decoded, Some(context.digest_secret)),
-            new_keys: introduced_keys.into_iter().map(|(_, key)| key).collect(),
+            new_keys: introduced_keys.into_iter().filter_map(add_introducer).collect(),
             is_chain_registered,
         })
     }

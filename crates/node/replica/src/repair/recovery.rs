@@ -257,6 +257,8 @@ impl Context {
             }
             if !was_up_to_date && is_past_covered && is_present_covered {
                 recovery.shards.insert(shard.id, Some(state.version));
+                // The archive can have key entries that are newer than a restored registry.
+                self.ingest.unchecked_robots.add_robots(list_robots(state, shard));
             }
         }
         let is_copied = if shard.previous.is_empty() { is_present_covered } else { is_past_covered };

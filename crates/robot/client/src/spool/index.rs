@@ -95,6 +95,8 @@ pub(crate) struct SpoolIndex {
     unsaved_bytes: u64,
     file_bytes: u64,
     windows: VecDeque<TimeInterval>,
+    /// The oldest segment that the cluster refuses until an earlier one has introduced its key.
+    blocked_key: Option<SegmentKey>,
 }
 
 impl SpoolIndex {
@@ -155,6 +157,16 @@ impl SpoolIndex {
         self.set_state(key, UploadState::Deferred(retry_at));
     }
 
+    /// Sends the segments before `key` first, since one of them can have the key entry that it needs.
+    pub fn mark_blocked(&mut self, key: SegmentKey) {
+        self.blocked_key = Some(self.blocked_key.map_or(key, |blocked_key| blocked_key.min(key)));
+    }
+
+    pub fn has_unsaved_predecessor(&self, descriptor: &SegmentDescriptor) -> bool {
+        let oldest = self.chains.get(&descriptor.chain).and_then(|(held, _)| held.get_ranges().first());
+        oldest.is_some_and(|oldest| oldest.first < descriptor.range.sequences.first)
+    }
+
     /// Forgets a segment. Unless it is saved, the robot's holdings then declare it missing.
     pub fn remove_segment(&mut self, key: SegmentKey) -> Option<SegmentDescriptor> {
         self.set_state(key, UploadState::Backlog);
@@ -168,6 +180,7 @@ impl SpoolIndex {
 
     /// Discards a segment that the cluster has acknowledged. Returns false if it was already gone.
     pub fn mark_saved(&mut self, key: SegmentKey) -> bool {
+        self.blocked_key.take_if(|blocked_key| *blocked_key <= key);
         let descriptor = self.remove_segment(key);
         descriptor.inspect(|saved| self.saved_ranges.insert(saved.chain, saved.range.sequences)).is_some()
     }
@@ -234,6 +247,9 @@ impl SpoolIndex {
                 Some((*key, margin_ns == PRIORITIZED_MARGIN_NS))
             };
             match find_within(PRIORITIZED_MARGIN_NS).or_else(|| find_within(BRACKET_MARGIN_NS)) {
+                Some((key, is_prioritized)) if self.blocked_key.is_some_and(|blocked_key| blocked_key <= key) => {
+                    break (*candidates.next()?.0, is_prioritized);
+                }
                 Some(found) => break found,
                 None => self.windows.pop_front(),
             };

@@ -1,12 +1,14 @@
 //! Merges consecutive small segments into a large one, which costs the uplink and the nodes less. No I/O.
 
-use cbb_format::limits::{MAX_SEGMENT_ENTRIES, MAX_SEGMENT_SEALS};
+use cbb_format::limits::{MAX_SEGMENT_ENTRIES, MAX_SEGMENT_SEALS, MAX_SEGMENT_SUBJECTS};
 use cbb_format::{Compression, DecodedSegment, Seal, Segment, SegmentBuilder};
 
 use super::{EncodedSegment, SEGMENT_TARGET_BYTES};
 
 /// The limit on the uncompressed size of a merged segment.
 pub(super) const MAX_MERGED_BYTES: usize = SEGMENT_TARGET_BYTES + SEGMENT_TARGET_BYTES / 4;
+// Each subject takes at least one byte.
+const _: () = assert!(MAX_MERGED_BYTES <= MAX_SEGMENT_SUBJECTS);
 
 /// Returns the merged segments in order, each with the number of `segments` that it replaces. A
 /// segment that cannot be merged with the next is returned unchanged.

@@ -5,11 +5,12 @@ use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_format::{ChainId, ChainRange, Compression};
+use cbb_format::{ChainId, ChainRange, Compression, KeyId};
 use cbb_platform::Platform;
 use cbb_protocol::robot::{self, Lane, NodeContact, NodeMessage, Reader, Refusal, RobotMessage, Throttle, Writer};
 use tokio::time::{Instant, timeout};
 
+use super::unknown_keys::{replace_lost_key_entry, reseal_segment};
 use crate::shared::Shared;
 use crate::spool::{EncodedSegment, SegmentBatch, SegmentKey, merge_segments};
 
@@ -27,6 +28,9 @@ pub(super) struct SentSegment {
     /// The node's indexes of its copies.
     indexes: std::ops::Range<u64>,
     is_expedited: bool,
+    key_id: Option<KeyId>,
+    /// Whether the spool had an earlier unsaved entry of the chain when this was sent.
+    has_unsaved_predecessor: bool,
     pub byte_count: usize,
     pub sent_at: Instant,
 }
@@ -99,6 +103,8 @@ impl Link {
     pub fn send_batch(&mut self, shared: &Shared, batch: SegmentBatch, now: Instant) {
         let SegmentBatch { mut keys, segments, is_expedited } = batch;
         for (EncodedSegment { descriptor, bytes }, count) in merge_segments(&segments, Compression::Fast) {
+            let has_unsaved_predecessor = shared.uplink.lock().index.has_unsaved_predecessor(&descriptor);
+            let (bytes, key_id) = reseal_segment(shared, bytes);
             let (first_index, byte_count) = (self.sent_count, bytes.len());
             shared.observer.intercept_segment(bytes, self.lane, &mut |bytes| {
                 shared.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
@@ -111,6 +117,8 @@ impl Link {
                 range: descriptor.range,
                 indexes: first_index..self.sent_count,
                 is_expedited,
+                key_id,
+                has_unsaved_predecessor,
                 byte_count,
                 sent_at: now,
             });
@@ -223,6 +231,12 @@ impl Link {
                 (cause, now + INVALID_RETRY_DELAY)
             }
         };
+        if let Some(key_id) = segment.key_id.filter(|key_id| *cause == robot::describe_unknown_key(*key_id)) {
+            match segment.has_unsaved_predecessor {
+                true => shared.uplink.lock().index.mark_blocked(segment.keys[0]),
+                false => replace_lost_key_entry(shared, key_id),
+            }
+        }
         let mut uplink = shared.uplink.lock();
         uplink.upload_error =
             Some(format!("node={} refused sequences={}: {cause}", self.node.id, segment.range.sequences));

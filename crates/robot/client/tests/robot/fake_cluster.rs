@@ -89,7 +89,7 @@ impl Store {
             let key = self
                 .keys
                 .get(&seal.key_id)
-                .ok_or(Refusal::Deferred { cause: "unknown key".into(), retry_after_ms: 200 })?;
+                .ok_or(Refusal::Deferred { cause: robot::describe_unknown_key(seal.key_id), retry_after_ms: 200 })?;
             if !seal.verify(key) || segment.get_final_seal().is_none() {
                 return Err(Refusal::Invalid { cause: "bad or missing seal".into() });
             }

@@ -165,3 +165,22 @@ async fn uploads_a_short_outage_although_the_round_trip_stays_long() {
     record_for(&robot, 16 * SECOND).await;
     assert_eq!(robot.get_status().backlog_bytes, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn sends_the_key_entry_that_a_prioritized_window_needs() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let robot = machine.start_paused();
+    robot.set_upload_limit(NonZeroU64::new(300_000));
+    record_for(&robot, 60 * SECOND).await;
+    robot.rotate_key().await.unwrap();
+    sleep(20 * SECOND).await;
+    let earliest = cluster.clock.get_wall_time();
+    record_for(&robot, 60 * SECOND).await;
+    let window = TimeInterval { earliest, latest: cluster.clock.get_wall_time() };
+    cluster.lock_store().windows.insert(machine.public_key, window);
+    robot.set_upload_paused(false);
+    assert!(robot.shutdown(60 * SECOND).await.unwrap(), "{:?}", robot.get_status());
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    assert_eq!(entries.iter().filter(|entry| entry.event_type == "cbb.key").count(), 1);
+}

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use bytes::{BufMut, Bytes};
 use smallvec::SmallVec;
 
-use super::envelope::{ALGORITHM_SUITE, SEGMENT_VERSION};
+use super::envelope::write_envelope;
 use super::row_flags;
 use super::section::{Compression, Section};
 use crate::codec::{WriteExt, write_option};
@@ -225,14 +225,8 @@ impl SegmentBuilder {
     /// Returns the segment up to its payload section.
     pub(super) fn encode_headers(&self, compression: Compression) -> Vec<u8> {
         let mut output = Vec::with_capacity(128 + self.seals.len() + self.headers.len());
-        output.put_u8(SEGMENT_VERSION);
-        output.put_u8(ALGORITHM_SUITE);
-        output.put_slice(&self.chain.0);
-        output.put_varint(self.first_sequence);
-        output.put_varint(self.entry_count as u64);
-        output.put_slice(&self.previous_hash.0);
-        output.put_varint(self.seal_count as u64);
-        output.put_slice(&self.seals);
+        let start = (self.chain, self.first_sequence, self.previous_hash);
+        write_envelope(start, self.entry_count as u64, (self.seal_count, &self.seals), &mut output);
         Section::write(&self.headers, compression.get_header_parameters(self.headers.len()), &mut output);
         output
     }

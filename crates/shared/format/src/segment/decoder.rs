@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{Segment, row_flags};
 use crate::codec::Reader;
-use crate::limits::{MAX_CITATIONS, MAX_PAYLOAD_BYTES, MAX_SUBJECTS};
+use crate::limits::{MAX_CITATIONS, MAX_PAYLOAD_BYTES, MAX_SEGMENT_SUBJECTS, MAX_SUBJECTS};
 use crate::system::SystemEvent;
 use crate::{
     ChainId, ChainRange, Citation, Entry, EntryFlags, FormatError, Hash, Header, Name, Payload, Pose, Salt, SaltSeed,
@@ -13,8 +13,6 @@ use crate::{
 
 const FIELD: &str = "header section";
 const MIN_ROW_BYTES: usize = 6;
-/// Subjects in one segment. A subject takes one encoded byte but up to 279 decoded bytes.
-const MAX_SEGMENT_SUBJECTS: usize = 1 << 18;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Disclosure {

@@ -1,10 +1,10 @@
 //! The uncompressed outer structure of a segment.
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use smallvec::SmallVec;
 
 use super::section::Section;
-use crate::codec::Reader;
+use crate::codec::{Reader, WriteExt};
 use crate::limits::{
     MAX_HEADER_SECTION_BYTES, MAX_PAYLOAD_SECTION_BYTES, MAX_SEGMENT_BYTES, MAX_SEGMENT_ENTRIES, MAX_SEGMENT_SEALS,
     MAX_SEQUENCE,
@@ -68,6 +68,23 @@ impl Envelope {
     }
 }
 
+/// Writes what [`Envelope::read`] reads.
+pub(super) fn write_envelope(
+    (chain, first_sequence, previous_hash): (ChainId, u64, Hash),
+    entry_count: u64,
+    (seal_count, encoded_seals): (usize, &[u8]),
+    output: &mut Vec<u8>,
+) {
+    output.put_u8(SEGMENT_VERSION);
+    output.put_u8(ALGORITHM_SUITE);
+    output.put_slice(&chain.0);
+    output.put_varint(first_sequence);
+    output.put_varint(entry_count);
+    output.put_slice(&previous_hash.0);
+    output.put_varint(seal_count as u64);
+    output.put_slice(encoded_seals);
+}
+
 impl Segment {
     /// Returns the start of `bytes` up to the end of the seals, which has no header, salt or payload.
     /// `bytes` can be truncated or malformed.
@@ -104,6 +121,16 @@ impl Segment {
         let payload_section =
             Section::read_descriptor(&mut reader, bytes.len(), "payload section length", MAX_PAYLOAD_SECTION_BYTES)?;
         Ok(Self { bytes, chain, sequences, previous_hash, seals, header_section, payload_section })
+    }
+
+    /// Returns the encoding of the same entries with `seals`, which must be in ascending order.
+    pub fn replace_seals(&self, seals: &[Seal]) -> Bytes {
+        let (mut output, mut encoded_seals) = (Vec::with_capacity(self.bytes.len()), Vec::new());
+        seals.iter().for_each(|seal| seal.write(&mut encoded_seals));
+        let start = (self.chain, self.sequences.first, self.previous_hash);
+        write_envelope(start, self.sequences.get_count(), (seals.len(), &encoded_seals), &mut output);
+        output.put_slice(&self.bytes[Self::get_envelope_bytes(&self.bytes).len()..]);
+        output.into()
     }
 
     /// Returns the encoded segment.

@@ -1,0 +1,196 @@
+//! Chains and keys that the registry misses, and other obstacles between a valid spool and a query.
+
+use cbb_client::{Event, OfflineRobot, SalvagedSpool};
+use cbb_format::Segment;
+use cbb_platform::Platform;
+use serde_json::{Value, json};
+
+use super::raw_robot::RawRobot;
+use crate::harness::{TestCluster, list_field, wait_until};
+use crate::operations::backup::{destroy_node, restore_cluster};
+use crate::robot_session::{enroll_robot, list_finding_kinds, run_agent};
+
+const ROTATE: &str = "rotate_key";
+const SELECTION: &str = "--site plant --from 2000-01-01T00:00:00Z --to 2100-01-01T00:00:00Z --robot cart";
+
+async fn start_cluster(node_count: usize) -> TestCluster {
+    let cluster = TestCluster::start_with(node_count, "").await;
+    enroll_robot(&cluster, "cart").await;
+    cluster
+}
+
+/// Runs one boot. Each of `steps` is [`ROTATE`] or the type of an event.
+async fn run_boot(cluster: &TestCluster, options: &str, steps: &[&str]) {
+    let lines =
+        steps.iter().map(|&step| format!("{}\n", json!({if step == ROTATE { "command" } else { "type" }: step})));
+    run_agent(cluster, "cart", options, &lines.collect::<String>()).await.assert_success();
+}
+
+/// Runs a boot offline, and another with `later_steps`, and deletes the journal of the first.
+async fn lose_boot(cluster: &TestCluster, steps: &[&str], later_steps: &[&str]) {
+    run_boot(cluster, "--offline", steps).await;
+    let files = std::fs::read_dir(cluster.get_path("cart/spool")).unwrap().map(|file| file.unwrap().path());
+    let journal = files.filter(|path| path.extension().unwrap() == "journal").max().unwrap();
+    run_boot(cluster, "--offline", later_steps).await;
+    std::fs::remove_file(journal).unwrap();
+}
+
+fn wipe_spool(cluster: &TestCluster) {
+    std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+}
+
+async fn query_events(cluster: &TestCluster) -> Value {
+    cluster.run(&format!("query {SELECTION} --format json")).await.parse_json()["events"].take()
+}
+
+async fn assert_types(cluster: &TestCluster, expected_types: &[&str]) -> Vec<Value> {
+    let events = query_events(cluster).await;
+    assert_eq!(list_field(&events, "type"), expected_types);
+    events.as_array().unwrap().clone()
+}
+
+#[tokio::test]
+async fn lists_the_saved_events_of_a_chain_without_its_genesis_entry() {
+    let cluster = start_cluster(3).await;
+    wipe_spool(&cluster);
+    lose_boot(&cluster, &[], &["offline"]).await;
+    run_boot(&cluster, "", &["online"]).await;
+    assert_types(&cluster, &["offline", "online"]).await;
+}
+
+#[tokio::test]
+async fn genesis_entry_takes_a_chain_from_the_robot_that_claimed_it() {
+    let cluster = start_cluster(3).await;
+    let intruder = RawRobot::enroll(&cluster, "intruder").await;
+    wipe_spool(&cluster);
+    run_boot(&cluster, "--offline", &["offline"]).await;
+    let spool = SalvagedSpool::open(&Platform::system(), &cluster.get_path("cart")).unwrap();
+    let segment = Segment::parse(spool.iter_sealed_segments().last().unwrap().unwrap().bytes.unwrap()).unwrap();
+    let claim = segment.replace_seals(&[segment.get_final_seal().unwrap().body.clone().sign(&intruder.key)]);
+    let mut connection = intruder.connect(0).await;
+    wait_until("the claim is saved", async || connection.upload(claim.clone()).await.ok()).await;
+
+    cluster.run("robot salvage cart").await.assert_success();
+    run_boot(&cluster, "", &["online"]).await;
+    assert_types(&cluster, &["offline", "online"]).await;
+}
+
+/// The stores then hold records whose chain and keys no registry has, as earlier releases left them.
+#[tokio::test]
+async fn registers_stored_chains_and_keys_without_their_robot() {
+    let cluster = start_cluster(3).await;
+    cluster.run("backup --output backup").await.assert_success();
+    wipe_spool(&cluster);
+    lose_boot(&cluster, &[], &["first", ROTATE, "second", ROTATE, "third"]).await;
+    cluster.run("robot salvage cart").await;
+    for index in 0..3 {
+        cluster.nodes.stop_node(index).await.unwrap();
+    }
+    restore_cluster(&cluster).await;
+    wait_until("the events are listed", async || {
+        let output = cluster.run(&format!("query {SELECTION} --format json")).await;
+        output.stdout.contains("\"third\"").then_some(())
+    })
+    .await;
+    assert_types(&cluster, &["first", "second", "third"]).await;
+}
+
+#[tokio::test]
+async fn robot_continues_after_a_restore_that_lost_its_chain_and_key() {
+    let cluster = start_cluster(3).await;
+    cluster.run("backup --output backup").await.assert_success();
+    wipe_spool(&cluster);
+    run_boot(&cluster, "", &[ROTATE, "lost"]).await;
+    for index in 0..3 {
+        destroy_node(&cluster, index).await;
+    }
+    restore_cluster(&cluster).await;
+    run_boot(&cluster, "", &["after"]).await;
+    assert_types(&cluster, &["after"]).await;
+}
+
+#[tokio::test]
+async fn salvage_and_upload_continue_after_a_lost_key_entry() {
+    let cluster = start_cluster(3).await;
+    lose_boot(&cluster, &[ROTATE], &["first", ROTATE, "second"]).await;
+    cluster.run("robot salvage cart").await.assert_error(3, "saved without their seals");
+    assert!(assert_types(&cluster, &["first", "second"]).await.iter().all(|event| event["unsealed"] == true));
+
+    run_boot(&cluster, "", &["third"]).await;
+    assert!(assert_types(&cluster, &["first", "second", "third"]).await.iter().all(|event| event["unsealed"] != true));
+    assert!(!list_finding_kinds(&cluster).await.contains(&"fork".into()));
+}
+
+#[tokio::test]
+async fn key_that_a_revoked_key_introduces_is_revoked_too() {
+    let cluster = start_cluster(3).await;
+    run_boot(&cluster, "--offline", &[ROTATE, "collision", ROTATE]).await;
+    cluster.run("robot revoke cart").await.assert_success();
+    cluster.run("robot salvage cart").await.assert_success();
+    run_boot(&cluster, "", &["later"]).await;
+    let events = assert_types(&cluster, &["collision", "later"]).await;
+    assert!(events.iter().all(|event| event["after_revocation"] == true), "{events:?}");
+}
+
+#[tokio::test]
+async fn saves_and_lists_new_keys_and_chains_without_a_majority() {
+    let cluster = start_cluster(5).await;
+    run_boot(&cluster, "", &["first"]).await;
+    wait_until("all nodes vote", async || {
+        let nodes = cluster.run("node list --format json").await.parse_json();
+        (!list_field(&nodes["nodes"], "role").contains(&"follower")).then_some(())
+    })
+    .await;
+    let replicas = cluster.run("robot list --format json").await.parse_json()["robots"][0]["replicas"].take();
+    for index in
+        (0..5).filter(|index| !replicas.as_array().unwrap()[..2].contains(&json!(format!("node-{}", index + 1))))
+    {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    run_boot(&cluster, "", &[ROTATE, "second"]).await;
+    wipe_spool(&cluster);
+    run_boot(&cluster, "", &["third"]).await;
+}
+
+#[tokio::test]
+async fn repeated_enrolment_continues_the_newest_chain() {
+    let cluster = start_cluster(3).await;
+    run_boot(&cluster, "", &["first"]).await;
+    wipe_spool(&cluster);
+    for event_type in ["second", "third"] {
+        std::fs::remove_file(cluster.get_path("cart/robot.toml")).unwrap();
+        enroll_robot(&cluster, "cart").await;
+        run_boot(&cluster, "", &[event_type]).await;
+    }
+    let events = assert_types(&cluster, &["first", "second", "third"]).await;
+    assert_ne!(events[0]["chain"], events[1]["chain"]);
+    assert_eq!(events[1]["chain"], events[2]["chain"]);
+    assert!(!list_finding_kinds(&cluster).await.contains(&"fork".into()));
+}
+
+#[tokio::test]
+async fn saves_merged_backlog_with_many_subjects() {
+    let cluster = start_cluster(3).await;
+    let subjects = Vec::from_iter((0..120).map(|index| format!("v{index}")));
+    let burst =
+        format!("{}\n", json!({"type": "plan", "subjects": subjects})).repeat(100) + "{\"command\": \"flush\"}\n";
+    run_agent(&cluster, "cart", "--offline", &burst.repeat(25)).await.assert_success();
+    run_boot(&cluster, "", &[]).await;
+    assert_types(&cluster, &["plan"; 2500]).await;
+}
+
+#[tokio::test]
+async fn salvages_a_revoked_spool_beyond_the_quota_of_its_key() {
+    let cluster = start_cluster(3).await;
+    let mut robot = OfflineRobot::open(Platform::system(), &cluster.get_path("cart")).unwrap();
+    let payload = Vec::from_iter((0..1_u32 << 18).flat_map(|index| cbb_crypto::sha256(&[&index.to_le_bytes()]).0));
+    for _ in 0..22 {
+        robot.record(&Event { event_type: "scan", payload: &payload, ..Event::default() }).unwrap();
+    }
+    robot.shutdown().unwrap();
+    cluster.run("robot revoke cart").await.assert_success();
+    // Each node has its own quota, and the command fails over.
+    for _ in 0..3 {
+        cluster.run("robot salvage cart").await.assert_success();
+    }
+}
