@@ -64,6 +64,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Ok(length)
     }
 
+    /// Returns how much of the next frame's body has been read.
+    pub fn get_received_length(&self) -> usize {
+        self.body.len()
+    }
+
     /// Returns the next frame, or `UnexpectedEof` at the end of the stream. Cancel safe.
     pub async fn read_frame(&mut self) -> io::Result<Frame> {
         let length = self.peek_length().await?;

@@ -18,7 +18,7 @@ use crate::{FrameReader, FrameWriter, TlsIdentity, TlsStream};
 pub(crate) const PROTOCOL: &[u8] = b"cbb-robot/1";
 /// The limit on one frame.
 pub const MAX_FRAME_BYTES: usize = MAX_SEGMENT_BYTES + 1024;
-/// A node closes a connection on which no complete frame arrives for this long.
+/// A node closes a connection on which nothing arrives for this long.
 pub const IDLE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(90);
 
 /// The receiving half of a connection.

@@ -1,5 +1,6 @@
 //! What a node does with each kind of segment that a robot can send.
 
+mod holes;
 pub mod raw_robot;
 mod registration;
 
@@ -252,9 +253,18 @@ async fn reports_declared_backlog_that_is_never_sent_as_a_gap() {
 
 #[tokio::test]
 async fn reports_no_gap_while_the_robot_has_a_backlog_connection() {
+    assert_backlog_connection_prevents_gap(0).await;
+}
+
+#[tokio::test]
+async fn reports_no_gap_while_another_replica_has_the_backlog_connection() {
+    assert_backlog_connection_prevents_gap(1).await;
+}
+
+async fn assert_backlog_connection_prevents_gap(backlog_node_index: usize) {
     let (cluster, mut robot) = start_robot("ingest.unserved_backlog_timeout_ms = 1").await;
     robot.record_events(10, "a");
-    let mut backlog = robot.connect_lane(0, Lane::Backlog).await;
+    let mut backlog = robot.connect_lane(backlog_node_index, Lane::Backlog).await;
     backlog.upload(robot.build_segment(BOOT, 4)).await.unwrap();
     let mut connection = robot.connect(0).await;
     // The same declarations make a gap of a second robot, which shows that the node has had time to decide.

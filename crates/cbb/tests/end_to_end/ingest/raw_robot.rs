@@ -194,6 +194,16 @@ impl Connection {
         }
     }
 
+    /// Skips all messages up to a credit that satisfies `condition`.
+    pub async fn wait_for_credit(&mut self, condition: impl Fn(u32) -> bool) {
+        loop {
+            let message = self.reader.read_frame().await.unwrap().decode().unwrap();
+            if matches!(message, NodeMessage::Credit { window_bytes } if condition(window_bytes)) {
+                return;
+            }
+        }
+    }
+
     /// Sends all of `segments` at once, and again those that are refused, until each is saved.
     pub async fn upload_all(&mut self, segments: &[Bytes]) {
         let mut unsaved: std::collections::BTreeMap<u64, &Bytes> =

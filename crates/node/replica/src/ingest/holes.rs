@@ -1,120 +1,82 @@
 //! Compares what a robot declares with what the replicas hold, and reports entries that nobody has.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_control_state::QUORUM_SIZE;
+use cbb_control_state::{MAX_FINDINGS_PER_ROBOT_AND_KIND, QUORUM_SIZE};
 use cbb_format::{ChainId, Finding, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
 use cbb_protocol::robot::Holdings;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use super::declarations::Declaration;
-use super::session_table::Session;
 use crate::context::Context;
 
 /// Lets this node's own copy of a just acknowledged segment land, which spares the peers a request.
 const SETTLE_DELAY: Duration = Duration::from_millis(300);
-const RETRY_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_ATTEMPTS: usize = 30;
-const MAX_FINDINGS_PER_CHECK: usize = 64;
-const MAX_QUEUED_DECLARATIONS: usize = 8;
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// A robot can name any number of chains that do not exist.
+const MAX_UNREGISTERED_DECLARATIONS: usize = 8;
 
-/// Checks one connection's declarations, one at a time and only the latest for each chain.
+/// The latest undecided declaration of each chain. One task checks each.
 #[derive(Default)]
-pub(super) struct HoleChecker {
-    /// `None` while no task is checking.
-    queue: Arc<Mutex<Option<Vec<Holdings>>>>,
-    stall: Option<Stall>,
-}
-
-/// Declared backlog of which nothing has arrived for some time.
-struct Stall {
-    holes: SequenceSet,
-    /// The robot's `sealed_count` when the stall began.
-    sealed_count: u64,
-    since: Instant,
-}
-
-impl HoleChecker {
-    /// Stops believing that the robot holds backlog which it makes no attempt to send, although the
-    /// node has room for it and saves the robot's later entries. A slow upload is no evidence of a gap.
-    fn discount_unserved_backlog(&mut self, context: &Context, robot: RobotId, holdings: &mut Holdings) {
-        let stored =
-            context.list_held_sequences(&StreamKey { robot, chain: holdings.chain, class: StreamClass::Sealed });
-        let Some(head) = stored.get_ranges().last().copied() else {
-            return;
-        };
-        let mut holes = holdings.held.subtract(&stored);
-        holes.remove(SequenceRange::new(head.first, u64::MAX));
-        if context.ingest.sessions.has_backlog_session(robot) || context.is_backlog_busy(robot) {
-            return self.stall = None;
-        }
-        self.stall.take_if(|stall| stall.holes != holes);
-        let stall = self.stall.get_or_insert_with(|| Stall {
-            holes,
-            sealed_count: holdings.sealed_count,
-            since: Instant::now(),
-        });
-        if stall.since.elapsed() >= context.options.unserved_backlog_timeout && head.last >= stall.sealed_count {
-            holdings.held = holdings.held.subtract(&stall.holes);
-        }
-    }
-
-    pub fn check_holdings(&mut self, context: &Arc<Context>, session: &Arc<Session>, mut holdings: Holdings) {
-        let backlog_entries = if holdings.backlog_bytes == 0 { 0 } else { holdings.held.get_count() };
-        session.backlog_entries.store(backlog_entries, Ordering::Relaxed);
-        session.backlog_bytes.store(holdings.backlog_bytes, Ordering::Relaxed);
-        self.discount_unserved_backlog(context, session.robot, &mut holdings);
-        if context.find_unexplained_sequences(session.robot, &holdings).is_empty() {
-            return;
-        }
-        let mut queue = self.queue.lock();
-        if let Some(queue) = &mut *queue {
-            queue.retain(|queued| queued.chain != holdings.chain);
-            queue.truncate(MAX_QUEUED_DECLARATIONS - 1);
-            return queue.push(holdings);
-        }
-        *queue = Some(vec![holdings]);
-        let (task_context, session, queue) = (context.clone(), session.clone(), self.queue.clone());
-        let take_next = move || {
-            let mut queue = queue.lock();
-            queue.take_if(|queue| queue.is_empty());
-            queue.as_mut().and_then(Vec::pop)
-        };
-        context.tasks.spawn(async move {
-            while let Some(holdings) = take_next() {
-                let declaration =
-                    Declaration { robot: session.robot, submitted_by: session.description.clone(), holdings };
-                task_context.clone().check_declaration(declaration).await;
-            }
-        });
-    }
-}
+pub(super) struct UndecidedDeclarations(Mutex<BTreeMap<(RobotId, ChainId), Arc<Declaration>>>);
 
 pub(super) fn start(context: &Arc<Context>) {
     let task_context = context.clone();
     context.tasks.spawn(async move {
         for declaration in task_context.load_declarations().await {
-            task_context.tasks.spawn(task_context.clone().check_declaration(declaration));
+            task_context.queue_declaration(declaration);
         }
     });
 }
 
 impl Context {
-    async fn check_declaration(self: Arc<Self>, declaration: Declaration) {
-        let missing = self.find_unexplained_sequences(declaration.robot, &declaration.holdings);
-        let admits_gap = !missing.subtract(&declaration.holdings.acknowledged).is_empty();
-        if admits_gap {
-            self.save_declaration(&declaration).await;
+    /// Reports the entries that neither the robot nor any replica holds, once enough replicas have answered.
+    pub(super) fn check_declaration(self: &Arc<Self>, declaration: Declaration) {
+        if !self.find_unexplained_sequences(declaration.robot, &declaration.holdings).is_empty() {
+            self.queue_declaration(declaration);
         }
-        tokio::time::sleep(SETTLE_DELAY).await;
-        for _ in 0..if admits_gap { usize::MAX } else { MAX_ATTEMPTS } {
-            if self.report_holes(&declaration).await {
-                return self.remove_declaration(&declaration).await;
+    }
+
+    fn queue_declaration(self: &Arc<Self>, declaration: Declaration) {
+        let key @ (robot, chain) = (declaration.robot, declaration.holdings.chain);
+        let mut undecided = self.ingest.declarations.0.lock();
+        let count = undecided.range((robot, ChainId::ZERO)..).take_while(|((owner, _), _)| *owner == robot).count();
+        let is_admitted = count < MAX_UNREGISTERED_DECLARATIONS
+            || self.control.get_state().robots.get_by_chain(&chain).is_some_and(|owner| owner.id == robot);
+        if is_admitted && undecided.insert(key, declaration.into()).is_none() {
+            self.tasks.spawn(self.clone().decide_declarations(key));
+        }
+    }
+
+    async fn decide_declarations(self: Arc<Self>, key: (RobotId, ChainId)) {
+        let (undecided, mut retry_interval) = (&self.ingest.declarations.0, MIN_RETRY_INTERVAL);
+        let (mut saved_sequences, mut has_failed) = (SequenceSet::default(), false);
+        loop {
+            let declaration = undecided.lock()[&key].clone();
+            let missing = self.find_unexplained_sequences(declaration.robot, &declaration.holdings);
+            // An acknowledged entry that this node lacks is usually on its peers, and is not worth a sync.
+            let admits_gap = !missing.subtract(&declaration.holdings.acknowledged).is_empty();
+            if (admits_gap || has_failed) && !missing.subtract(&saved_sequences).is_empty() {
+                self.save_declaration(&declaration).await;
+                saved_sequences = missing;
             }
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            tokio::time::sleep(SETTLE_DELAY).await;
+            has_failed = !self.report_holes(&declaration).await;
+            if has_failed {
+                tokio::time::sleep(retry_interval).await;
+                retry_interval = retry_interval.mul_f64(1.1).min(MAX_RETRY_INTERVAL);
+                continue;
+            }
+            self.remove_declaration(&declaration).await;
+            saved_sequences = SequenceSet::default();
+            let mut undecided = undecided.lock();
+            if Arc::ptr_eq(&undecided[&key], &declaration) {
+                undecided.remove(&key);
+                return;
+            }
         }
     }
 
@@ -163,8 +125,8 @@ impl Context {
             .iter()
             .chain([&shard.replicas])
             .all(|replicas| replicas.iter().filter(is_up_to_date).count() >= QUORUM_SIZE);
-        let have_all_answered =
-            nodes.iter().all(|node| inventories.contains_key(node) || self.control.is_declared_lost(*node));
+        // A node that is still recovering can lack what the archive has.
+        let have_all_answered = nodes.iter().all(|node| is_up_to_date(&node) || self.control.is_declared_lost(*node));
 
         let stream = StreamKey { robot, chain: holdings.chain, class: StreamClass::Sealed };
         let never_acknowledged = missing.subtract(&holdings.acknowledged);
@@ -186,7 +148,8 @@ impl Context {
         let mut is_decided = true;
         for (kind, sequences, is_confirmed, detail) in cases {
             is_decided &= is_confirmed || sequences.is_empty();
-            for range in sequences.get_ranges().iter().take(if is_confirmed { MAX_FINDINGS_PER_CHECK } else { 0 }) {
+            let max_count = if is_confirmed { MAX_FINDINGS_PER_ROBOT_AND_KIND as usize } else { 0 };
+            for range in sequences.get_ranges().iter().take(max_count) {
                 let finding = self.create_chain_finding(kind, stream, Some(*range), detail.to_owned());
                 is_decided &=
                     self.report_finding(Finding { submitted_by: declaration.submitted_by.clone(), ..finding }).await;

@@ -8,6 +8,7 @@ mod registration;
 mod session;
 mod session_table;
 mod stored_proofs;
+mod unserved_backlog;
 mod verification;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub(crate) struct Ingest {
     pipelines: pipeline::Pipelines,
     pub unchecked_robots: stored_proofs::UncheckedRobots,
     proposals: proposals::Proposals,
+    declarations: holes::UndecidedDeclarations,
     deferred_chains: registration::DeferredChains,
 }
 
@@ -33,6 +35,7 @@ impl Ingest {
             pipelines,
             unchecked_robots: Default::default(),
             proposals: Default::default(),
+            declarations: Default::default(),
             deferred_chains: Default::default(),
         };
         (ingest, queues)
@@ -44,6 +47,7 @@ pub(crate) fn start(context: &Arc<Context>, queues: pipeline::Queues) {
     proposals::start(context);
     stored_proofs::start(context);
     holes::start(context);
+    unserved_backlog::start(context);
     session_table::start(context);
     let handler_context = context.clone();
     context.mesh.set_robot_handler(move |connection| {

@@ -9,16 +9,17 @@ use std::time::Duration;
 use cbb_control_state::Robot;
 use cbb_format::{Finding, FindingKind, PublicKey, RobotId, SiteId};
 use cbb_platform::{EventLoopKind, Permit, WorkClass};
-use cbb_protocol::RobotConnection;
 use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
+use cbb_protocol::{Frame, RobotConnection};
+use futures::FutureExt;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::holes::HoleChecker;
 use super::pipeline::{Upload, UploadClass};
 use super::session_table::Session;
+use super::unserved_backlog::HoleChecker;
 use crate::context::Context;
-use crate::scheduler::{LiveConnection, get_cost, get_flow};
+use crate::scheduler::{LiveConnection, get_cost, get_flow, get_site_rate};
 use crate::stats;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,6 +32,8 @@ const MAX_UNRESERVED_FRAME_BYTES: usize = 16 << 10;
 /// How long a backlog connection keeps its credit while others wait.
 const TURN_DURATION: Duration = Duration::from_secs(5);
 const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A connection loses its credit when its site is this far ahead of its backlog budget.
+const MAX_SITE_DEBT: Duration = Duration::from_secs(1);
 const MIN_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 
@@ -117,10 +120,17 @@ struct Connection {
     live: Option<LiveConnection>,
     unanswered_bytes: AtomicUsize,
     has_answered: Notify,
-    /// Whether a frame has arrived since `detect_silence` last looked.
+    /// Whether bytes have arrived since `detect_silence` last looked.
     has_received: AtomicBool,
     /// Whether the node, and not the robot, is the reason that no frame is being read.
     is_throttled: AtomicBool,
+    /// The robot's credit.
+    window_bytes: AtomicUsize,
+    /// Whether a segment of the current turn has exceeded the site's budget.
+    is_over_budget: AtomicBool,
+    /// The backlog that has arrived since the last segment within that budget.
+    excess_bytes: AtomicUsize,
+    has_backlog_segment: Notify,
 }
 
 impl Connection {
@@ -134,6 +144,10 @@ impl Connection {
             has_answered: Notify::new(),
             has_received: false.into(),
             is_throttled: false.into(),
+            window_bytes: 0.into(),
+            is_over_budget: false.into(),
+            excess_bytes: 0.into(),
+            has_backlog_segment: Notify::new(),
         }
     }
 
@@ -150,22 +164,41 @@ impl Connection {
     /// Gives the robot credit during its turns. An uploader probes the round trip more per byte when it is
     /// slow, so a node that is short of CPU lets a few robots upload fast instead of all slowly.
     async fn grant_credit(&self) -> io::Result<Infallible> {
-        let (turns, mut granted_bytes) = (&self.context.platform.scheduler.uploaders, 0);
-        let mut set_window = |window_bytes: usize| {
-            if std::mem::replace(&mut granted_bytes, window_bytes) != window_bytes {
-                self.session.send(NodeMessage::Credit { window_bytes: window_bytes as u32 }, 0);
-            }
-        };
+        let Context { quotas, control, options, platform, .. } = &*self.context;
+        let turns = &platform.scheduler.uploaders;
+        let get_site_rate = || get_site_rate(&control.get_state(), self.site);
         loop {
+            // Under a budget, one robot starts at a time, so the debt does not grow with their number.
+            let mut site_turn = None;
+            if get_site_rate().is_some() {
+                site_turn = Some(quotas.get_site_queue(self.site).lock_owned().await);
+                self.wait_for_site_budget().await;
+            }
             let _turn = turns.acquire(get_flow(WorkClass::Backlog, self.site), 1).await;
             let end = Instant::now() + TURN_DURATION;
-            while !turns.is_over_limit() && (Instant::now() < end || !turns.has_waiter()) {
+            self.is_over_budget.store(false, Ordering::Relaxed);
+            while !self.is_over_budget.load(Ordering::Relaxed)
+                && !turns.is_over_limit()
+                && (Instant::now() < end || !turns.has_waiter())
+            {
                 // Powers of two keep the credit from changing with every connection.
-                let equal_share = self.context.options.backlog_budget_bytes / turns.get_held();
-                set_window(equal_share.next_power_of_two().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES));
-                tokio::time::sleep(CREDIT_CHECK_INTERVAL).await;
+                let equal_share = options.backlog_budget_bytes / turns.get_held();
+                let window_bytes = equal_share.next_power_of_two().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+                self.set_window(window_bytes.min(get_site_rate().map_or(usize::MAX, |rate| rate.ceil() as usize)));
+                match site_turn.take() {
+                    Some(_site_turn) => {
+                        drop(tokio::time::timeout(CREDIT_CHECK_INTERVAL, self.has_backlog_segment.notified()).await)
+                    }
+                    None => tokio::time::sleep(CREDIT_CHECK_INTERVAL).await,
+                }
             }
-            set_window(0);
+            self.set_window(0);
+        }
+    }
+
+    fn set_window(&self, window_bytes: usize) {
+        if self.window_bytes.swap(window_bytes, Ordering::Relaxed) != window_bytes {
+            self.session.send(NodeMessage::Credit { window_bytes: window_bytes as u32 }, 0);
         }
     }
 
@@ -209,17 +242,43 @@ impl Connection {
             return Vec::new();
         }
         self.is_throttled.store(true, Ordering::Relaxed);
-        if self.session.lane == Lane::Backlog
-            && let Some(delay) =
-                self.context.quotas.charge_site(&self.context.control.get_state(), self.session.robot, length)
-            && !is_prioritized
-        {
-            tokio::time::sleep(delay).await;
-        }
         let flow = get_flow(self.classify_upload(is_prioritized).get_work_class(), self.site);
         let permit = self.context.platform.scheduler.frames.acquire(flow, length).await;
         self.is_throttled.store(false, Ordering::Relaxed);
         vec![permit]
+    }
+
+    /// Charges a segment to its site's budget. Credit enforces that budget, unless the robot ignores it.
+    async fn charge_backlog(&self, length: usize, is_prioritized: bool) {
+        let Context { quotas, control, .. } = &*self.context;
+        self.has_backlog_segment.notify_waiters();
+        if quotas.charge_site(&control.get_state(), self.site, length) <= MAX_SITE_DEBT {
+            return self.excess_bytes.store(0, Ordering::Relaxed);
+        }
+        self.is_over_budget.store(true, Ordering::Relaxed);
+        self.set_window(0);
+        if !is_prioritized && self.excess_bytes.fetch_add(length, Ordering::Relaxed) > MAX_WINDOW_BYTES {
+            self.is_throttled.store(true, Ordering::Relaxed);
+            self.wait_for_site_budget().await;
+        }
+    }
+
+    async fn wait_for_site_budget(&self) {
+        let Context { quotas, control, .. } = &*self.context;
+        while quotas.charge_site(&control.get_state(), self.site, 0) > MAX_SITE_DEBT / 2 {
+            tokio::time::sleep(CREDIT_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Reads a frame that can take longer than [`IDLE_TIMEOUT`], and tells `detect_silence` of its progress.
+    async fn read_large_frame(&self, reader: &mut Reader) -> io::Result<Frame> {
+        loop {
+            let received_length = reader.get_received_length();
+            if let Ok(result) = tokio::time::timeout(IDLE_TIMEOUT / 4, reader.read_frame()).await {
+                return result;
+            }
+            self.has_received.fetch_or(reader.get_received_length() > received_length, Ordering::Relaxed);
+        }
     }
 
     async fn read_messages(&self, reader: &mut Reader) -> io::Result<Infallible> {
@@ -231,20 +290,23 @@ impl Connection {
                 self.has_answered.notified().await;
             }
             let permits = self.reserve_frame(reader.peek_length().await?, is_prioritized).await;
-            let frame = reader.read_frame().await?;
+            self.has_received.store(true, Ordering::Relaxed);
+            let frame = match reader.read_frame().now_or_never() {
+                Some(frame) => frame?,
+                None => self.read_large_frame(reader).await?,
+            };
             self.has_received.store(true, Ordering::Relaxed);
             match frame.decode()? {
                 RobotMessage::Segment { is_expedited } => {
                     let bytes = frame.attachment;
                     is_prioritized = is_expedited;
+                    let arrived_at = Instant::now();
+                    match session.lane {
+                        Lane::Live => hole_checker.check_undeclared_chains(context, session, arrived_at),
+                        Lane::Backlog => self.charge_backlog(bytes.len(), is_prioritized).await,
+                    }
                     self.submit_upload(
-                        Upload {
-                            session: session.clone(),
-                            index: segment_count,
-                            bytes,
-                            arrived_at: Instant::now(),
-                            permits,
-                        },
+                        Upload { session: session.clone(), index: segment_count, bytes, arrived_at, permits },
                         is_expedited,
                     )
                     .await;

@@ -97,6 +97,7 @@ impl Session {
 struct RobotSessions {
     sessions: Vec<Arc<Session>>,
     prioritized_windows: Vec<(TimeInterval, Instant)>,
+    backlog_closed_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -120,12 +121,18 @@ impl SessionTable {
     pub(super) fn remove(&self, session: &Arc<Session>) {
         if let Some(robot) = self.robots.lock().get_mut(&session.robot) {
             robot.sessions.retain(|other| !Arc::ptr_eq(other, session));
+            if session.lane == Lane::Backlog {
+                robot.backlog_closed_at = Some(Instant::now());
+            }
         }
     }
 
-    pub(super) fn has_backlog_session(&self, robot: RobotId) -> bool {
-        let robots = self.robots.lock();
-        robots.get(&robot).is_some_and(|robot| robot.sessions.iter().any(|session| session.lane == Lane::Backlog))
+    /// Whether `robot` has a backlog connection, or had one less than `max_age` ago.
+    pub(super) fn has_backlog_session(&self, robot: RobotId, max_age: Duration) -> bool {
+        self.robots.lock().get(&robot).is_some_and(|robot| {
+            robot.backlog_closed_at.is_some_and(|closed_at| closed_at.elapsed() < max_age)
+                || robot.sessions.iter().any(|session| session.lane == Lane::Backlog)
+        })
     }
 
     pub fn list_connected_robots(&self) -> Vec<ConnectedRobot> {

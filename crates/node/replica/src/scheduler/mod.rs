@@ -11,7 +11,7 @@ use cbb_platform::{Flow, WorkClass};
 
 pub(crate) use self::controller::start;
 pub(crate) use self::live::{LiveAdmission, LiveConnection};
-pub(crate) use self::quotas::Quotas;
+pub(crate) use self::quotas::{Quotas, get_site_rate};
 
 /// The least that a segment counts towards a budget, which bounds the number of segments too.
 const MIN_SEGMENT_COST_BYTES: usize = 2 << 10;

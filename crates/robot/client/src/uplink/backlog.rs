@@ -223,11 +223,10 @@ impl BacklogLane {
         } else {
             SILENCE_TIMEOUT
         };
-        let is_answer_lost = link.is_flushed()
+        let is_answer_lost = !link.unanswered.is_empty()
             && link
-                .unanswered
-                .front()
-                .is_some_and(|oldest| now > oldest.sent_at.max(link.answered_at) + ANSWER_TIMEOUT);
+                .segments_written_at
+                .is_some_and(|written_at| now > written_at.max(link.answered_at) + ANSWER_TIMEOUT);
         if silence > silence_timeout || is_answer_lost {
             return Err(io::ErrorKind::TimedOut.into());
         }

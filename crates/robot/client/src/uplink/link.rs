@@ -41,6 +41,8 @@ pub(super) struct Link {
     reader: Reader,
     writer: Writer,
     is_flushed: bool,
+    /// When the last segment was completely written, or `None` while one is being written.
+    pub segments_written_at: Option<Instant>,
     sent_count: u64,
     pub unanswered: VecDeque<SentSegment>,
     /// Since when the node has been silent although it owes an answer.
@@ -73,6 +75,7 @@ impl Link {
             reader,
             writer,
             is_flushed: true,
+            segments_written_at: Some(now),
             sent_count: 0,
             unanswered: VecDeque::new(),
             // A node answers `Hello`.
@@ -123,7 +126,7 @@ impl Link {
                 sent_at: now,
             });
         }
-        self.is_flushed = false;
+        (self.is_flushed, self.segments_written_at) = (false, None);
         self.silent_since.get_or_insert(now);
     }
 
@@ -151,6 +154,7 @@ impl Link {
             frame = self.reader.read_frame() => frame?,
             result = self.writer.flush(), if !self.is_flushed => {
                 self.is_flushed = true;
+                self.segments_written_at.get_or_insert_with(Instant::now);
                 return result.map(|()| None);
             }
         };

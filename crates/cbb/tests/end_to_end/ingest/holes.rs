@@ -1,0 +1,71 @@
+//! When a hole becomes a finding, and when it must not.
+
+use super::*;
+use crate::robot_session::{RunningAgent, run_agent};
+
+#[tokio::test]
+async fn reports_each_of_many_gaps() {
+    let (cluster, mut robot) = start_robot("").await;
+    robot.record_events(139, "a");
+    let mut connection = robot.connect(0).await;
+    connection
+        .upload_all(&Vec::from_iter((1..=70).map(|index| robot.build_segment(2 * index + 1, 2 * index + 1))))
+        .await;
+    connection.send_message(&robot.declare_holdings(&[], &[]), None).await;
+    wait_for_findings(&cluster, &["gap"; 70]).await;
+}
+
+#[tokio::test]
+async fn keeps_a_declared_loss_until_every_replica_has_answered() {
+    let (cluster, mut robot) = start_robot("").await;
+    robot.record_events(8, "a");
+    cluster.nodes.stop_node(2).await.unwrap();
+    let mut connection = robot.connect(0).await;
+    connection.send_message(&robot.declare_holdings(&[], &[(0, 10)]), None).await;
+    let directory = cluster.nodes.get_node_data_directory(0).join("quarantine");
+    wait_until("the declaration is saved", async || {
+        std::fs::read_dir(&directory)
+            .ok()?
+            .flatten()
+            .find(|file| file.path().extension().is_some_and(|it| it == "holdings"))
+    })
+    .await;
+    assert_eq!(list_findings(&cluster).await, Value::Array(Vec::new()));
+    cluster.nodes.kill_node(0).await.unwrap();
+    for index in [0, 2] {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    wait_for_findings(&cluster, &["recorder_loss"]).await;
+}
+
+#[tokio::test]
+async fn reports_the_hole_of_a_chain_that_the_robot_no_longer_declares() {
+    let (cluster, mut robot) = start_robot("ingest.unserved_backlog_timeout_ms = 1").await;
+    robot.record_events(10, "a");
+    robot.connect(0).await.upload(robot.build_segment(10, 12)).await.unwrap();
+    std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+    run_agent(&cluster, "cart", "", "").await.assert_success();
+    let agent = RunningAgent::start(&cluster, "cart", "");
+    assert_eq!(wait_for_findings(&cluster, &["chain_restart", "gap"]).await[1]["sequence"], BOOT);
+    agent.finish().await;
+}
+
+#[tokio::test]
+async fn site_budget_withholds_credit_and_keeps_answering() {
+    let (cluster, mut robot) = start_robot("").await;
+    cluster.run("site update plant --backlog-bytes-per-second 3").await.assert_success();
+    let payload = Vec::from_iter((0..1000_u32).flat_map(|index| cbb_crypto::sha256(&[&index.to_le_bytes()]).0));
+    (0..2).for_each(|_| robot.record("scan", &payload, |_| {}));
+    let mut connection = robot.connect_lane(0, Lane::Backlog).await;
+    connection.wait_for_credit(|window_bytes| window_bytes == 1).await;
+    for sequence in [3, 4] {
+        let message = cbb_protocol::robot::RobotMessage::Segment { is_expedited: false };
+        connection.send_message(&message, Some(robot.build_segment(sequence, sequence))).await;
+    }
+    connection.wait_for_credit(|window_bytes| window_bytes == 0).await;
+    for _ in 0..2 {
+        assert!(matches!(connection.read_answer().await, NodeMessage::Saved { .. }));
+    }
+    cluster.run("site update plant --backlog-bytes-per-second 3000000").await.assert_success();
+    connection.wait_for_credit(|window_bytes| window_bytes > 1).await;
+}
