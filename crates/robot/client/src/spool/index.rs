@@ -143,6 +143,13 @@ impl SpoolIndex {
         }
     }
 
+    /// Makes backlog of unsent live segments above the length for their priority, and returns whether there was one.
+    pub fn expire_large_segments(&mut self, get_max_length: impl Fn(LivePriority) -> usize) -> bool {
+        let keys = self.live_queue.list_large_keys(get_max_length);
+        keys.iter().for_each(|key| self.set_state(*key, UploadState::Backlog));
+        !keys.is_empty()
+    }
+
     fn set_state(&mut self, key: SegmentKey, state: UploadState) {
         let Some(segment) = self.segments.get_mut(&key) else {
             return;

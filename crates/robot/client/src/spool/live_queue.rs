@@ -94,6 +94,11 @@ impl LiveQueue {
         Self::list_expirable_keys(self.iter_unsent().take_while(|segment| now > segment.sealed_at + MAX_LIVE_AGE), now)
     }
 
+    pub(super) fn list_large_keys(&self, get_max_length: impl Fn(LivePriority) -> usize) -> Vec<SegmentKey> {
+        let is_large = |segment: &&LiveSegment| segment.encoded.bytes.len() > get_max_length(segment.priority);
+        self.iter_unsent().filter(is_large).map(|segment| segment.key).collect()
+    }
+
     /// Returns the keys of `segments`, except those of urgent ones within their limits.
     fn list_expirable_keys<'a>(segments: impl Iterator<Item = &'a LiveSegment>, now: Instant) -> Vec<SegmentKey> {
         let mut urgent_bytes = 0;

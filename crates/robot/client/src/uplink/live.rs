@@ -300,11 +300,17 @@ impl LiveLane {
         let is_answered = primary.throttle.is_none() || primary.unanswered.is_empty();
         let (allowed_bytes, mut sent_bytes) =
             (if is_answered && deadline.is_due(batch_at) { batch_bytes } else { 0 }, 0);
-        while deadline.is_due(self.shared.pacer.lock().get_live_send_time())
+        let max_lengths = [false, true].map(|is_urgent| self.shared.pacer.lock().get_max_live_bytes(is_urgent));
+        let get_max_length = |priority| max_lengths[usize::from(priority == LivePriority::Urgent)];
+        if self.shared.uplink.lock().index.expire_large_segments(get_max_length) {
+            self.shared.wake_backlog_lane.notify_one();
+        }
+        while deadline.is_due(self.shared.pacer.lock().get_live_send_time(true))
             && let unanswered_bytes = primary.get_unanswered_bytes()
             && unanswered_bytes < MAX_UNANSWERED_URGENT_BYTES
         {
             let has_capacity = unanswered_bytes < MAX_UNANSWERED_BYTES
+                && deadline.is_due(self.shared.pacer.lock().get_live_send_time(false))
                 && (primary.throttle.is_some()
                     || primary.unanswered.front().is_none_or(|oldest| now < oldest.sent_at + MAX_UNANSWERED_AGE));
             let max_bytes = match has_capacity && deadline.is_due(primary.retry_at) {
@@ -321,12 +327,20 @@ impl LiveLane {
             .into_iter()
             .filter(|(_, _, is_allowed)| *is_allowed)
             .find_map(|(priority, max_bytes, _)| {
-                self.shared.uplink.lock().index.live_queue.take_batch(priority, max_bytes)
+                Some((
+                    priority,
+                    self.shared
+                        .uplink
+                        .lock()
+                        .index
+                        .live_queue
+                        .take_batch(priority, max_bytes.min(get_max_length(priority)))?,
+                ))
             });
-            let Some(batch) = batch else { break };
+            let Some((priority, batch)) = batch else { break };
             let is_throttled = !batch.is_expedited && primary.throttle.is_some();
             sent_bytes += batch.get_byte_count();
-            self.shared.pacer.lock().consume_live_bytes(batch.get_byte_count(), now);
+            self.shared.pacer.lock().consume_live_bytes(batch.get_byte_count(), priority == LivePriority::Urgent, now);
             primary.send_batch(&self.shared, batch, now);
             if is_throttled {
                 let jitter = THROTTLE_JITTER * (2.0 * self.shared.platform.generate_random::<f64>() - 1.0);

@@ -45,8 +45,11 @@ const MIN_RATE: f64 = 2e3;
 pub(super) const RECENT_BACKLOG_AGE: Duration = Duration::from_secs(20);
 /// A window is written within this share of the expected round.
 const PACED_ROUND_SHARE: f64 = 0.8;
-/// A node closes a connection that takes much longer for one frame, in seconds.
+/// In seconds. A node reserves memory for a frame while it arrives.
 const MAX_SEGMENT_SEND_TIME: f64 = 60.0;
+/// The time at the upload limit that one live segment may take.
+const MAX_LIVE_SEND_SECONDS: u64 = 2;
+const MAX_URGENT_SEND_SECONDS: u64 = 10;
 /// One write may carry the bytes of this time.
 const BURST_TIME: Duration = Duration::from_millis(20);
 const MIN_WRITE_BYTES: usize = 1400;
@@ -117,7 +120,8 @@ pub(crate) struct Pacer {
     queueing_delay: Duration,
 
     limit: Option<NonZeroU64>,
-    /// Live segments consume both buckets of the limit, but wait only for their own.
+    /// Segments consume the buckets of their own and all lower priorities, but wait only for their own.
+    urgent_limit_bucket: Bucket,
     live_limit_bucket: Bucket,
     total_limit_bucket: Bucket,
 }
@@ -139,6 +143,7 @@ impl Pacer {
             base_round_trip: BaseRoundTrip { minimums: [Duration::MAX; 2], period_end: now, first_sample_at: None },
             queueing_delay: Duration::ZERO,
             limit,
+            urgent_limit_bucket: Bucket(now),
             live_limit_bucket: Bucket(now),
             total_limit_bucket: Bucket(now),
         }
@@ -150,6 +155,7 @@ impl Pacer {
 
     pub fn set_limit(&mut self, limit: Option<NonZeroU64>, now: Instant) {
         (self.limit, self.live_limit_bucket, self.total_limit_bucket) = (limit, Bucket(now), Bucket(now));
+        self.urgent_limit_bucket = Bucket(now);
     }
 
     /// Starts or ends a backlog connection. Each starts slowly, because the link may have changed.
@@ -268,12 +274,23 @@ impl Pacer {
     }
 
     /// Returns when the upload limit allows the next live segment.
-    pub fn get_live_send_time(&self) -> Instant {
-        self.live_limit_bucket.0
+    pub fn get_live_send_time(&self, is_urgent: bool) -> Instant {
+        if is_urgent { self.urgent_limit_bucket.0 } else { self.live_limit_bucket.0 }
     }
 
-    pub fn consume_live_bytes(&mut self, byte_count: usize, now: Instant) {
+    /// Returns the most that the live lane sends at once under the upload limit. A larger segment is
+    /// backlog, which is paced and lets later live segments pass.
+    pub fn get_max_live_bytes(&self, is_urgent: bool) -> usize {
+        let seconds = if is_urgent { MAX_URGENT_SEND_SECONDS } else { MAX_LIVE_SEND_SECONDS };
+        let byte_count = self.limit.map_or(u64::MAX, |limit| limit.get().saturating_mul(seconds));
+        usize::try_from(byte_count).unwrap_or(usize::MAX).max(MIN_WRITE_BYTES)
+    }
+
+    pub fn consume_live_bytes(&mut self, byte_count: usize, is_urgent: bool, now: Instant) {
         if let Some(limit) = self.limit {
+            if is_urgent {
+                self.urgent_limit_bucket.consume(byte_count, limit.get() as f64, now);
+            }
             self.live_limit_bucket.consume(byte_count, limit.get() as f64, now);
             self.total_limit_bucket.consume(byte_count, limit.get() as f64, now);
         }

@@ -184,3 +184,22 @@ async fn sends_the_key_entry_that_a_prioritized_window_needs() {
     let entries = cluster.lock_store().verify_chain(machine.chain);
     assert_eq!(entries.iter().filter(|entry| entry.event_type == "cbb.key").count(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn sends_a_large_event_once_within_the_limit_and_lets_urgent_ones_pass() {
+    for is_backlog in [false, true] {
+        let cluster = FakeCluster::start().await;
+        let robot = TestRobot::enroll(&cluster, 1).start();
+        robot.set_upload_limit(NonZeroU64::new(20_000));
+        sleep(5 * SECOND).await;
+        robot.set_upload_paused(is_backlog);
+        let large = (robot.record(&create_event(&generate_payload(1, 3_000_000))).unwrap(), Instant::now());
+        sleep(5 * SECOND).await;
+        robot.set_upload_paused(false);
+        let urgent = (robot.record(&cbb_client::Event { urgent: true, ..create_event(b"") }).unwrap(), Instant::now());
+        assert!(robot.shutdown(200 * SECOND).await.unwrap(), "{:?}", robot.get_status());
+        let latencies = list_latencies(&cluster, &[urgent, large]);
+        assert!(list_latencies(&cluster, &[urgent])[0] < SECOND && latencies[1] > 140 * SECOND, "{latencies:?}");
+        assert!(robot.get_status().sent_bytes < 4_000_000);
+    }
+}
