@@ -39,20 +39,29 @@ def create_router() -> None:
 def create_host(host: int) -> None:
     _run_ip([], [f"netns add host{host}"])
     _attach_host(host, get_command_prefix(host))
+    assert _has_route(CLIENT_HOST, host), f"host {host} is not reachable"
 
 
 @contextmanager
 def drop_packets(links: Iterable[tuple[int, int]]) -> Iterator[None]:
     """Silently drop the packets of each (source host, destination host) in `links`."""
+    links = list(links)
     rules = [
         f"from {get_address(source)} to {get_address(destination)} priority 1 blackhole"
         for source, destination in links
     ]
     _run_ip(_enter_namespace(ROUTER), [f"rule add {rule}" for rule in rules])
     try:
+        assert not any(_has_route(*link) for link in links), f"one of {links} is not cut"
         yield
     finally:
         _run_ip(_enter_namespace(ROUTER), [f"rule delete {rule}" for rule in rules])
+
+
+def _has_route(source: int, destination: int) -> bool:
+    route = f"{get_address(destination)} from {get_address(source)} iif port{source}"
+    command = [*_enter_namespace(ROUTER), "ip", "route", "get", *route.split()]
+    return subprocess.run(command, capture_output=True).returncode == 0
 
 
 def _attach_host(host: int, prefix: list[str]) -> None:

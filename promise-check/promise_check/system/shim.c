@@ -13,6 +13,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -38,27 +39,42 @@ static const struct control no_faults;
 static const volatile struct control *control = &no_faults;
 static const char *shim_directory;
 static pthread_mutex_t undo_mutex = PTHREAD_MUTEX_INITIALIZER;
-static int (*real_clock_gettime)(clockid_t, struct timespec *);
+
+static int read_shifted_clock(clockid_t clock, struct timespec *time) {
+    if (syscall(SYS_clock_gettime, clock, time)) return -errno;
+    if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) {
+        int64_t time_ns = time->tv_sec * SECOND + time->tv_nsec + control->clock_offset_ns;
+        *time = (struct timespec){time_ns / SECOND, time_ns % SECOND};
+    }
+    return 0;
+}
+
+/* `cbb` calls the vDSO without the C library, so this process's private copy jumps to `read_shifted_clock`. */
+static void redirect_vdso_clock(void) {
+#ifndef __x86_64__
+#error "the jump is encoded for x86-64"
+#endif
+    unsigned char jump[12] = {0x48, 0xb8, [10] = 0xff, 0xe0}; /* movabs rax, target; jmp rax */
+    void *target = read_shifted_clock;
+    memcpy(jump + 2, &target, sizeof target);
+    void *entry = dlsym(dlopen("linux-vdso.so.1", RTLD_NOW | RTLD_NOLOAD), "__vdso_clock_gettime");
+    int fd = open("/proc/self/mem", O_RDWR);
+    if (!entry || syscall(SYS_pwrite64, fd, jump, sizeof jump, entry) != sizeof jump) {
+        perror("cannot redirect __vdso_clock_gettime");
+        abort();
+    }
+    close(fd);
+}
 
 __attribute__((constructor)) static void initialize_shim(void) {
     char path[PATH_MAX];
-    real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
     shim_directory = getenv("SHIM_DIRECTORY");
     snprintf(path, sizeof path, "%s/control", shim_directory);
     int fd = open(path, O_RDONLY);
     control = mmap(NULL, sizeof *control, PROT_READ, MAP_SHARED, fd, 0);
     if (control == MAP_FAILED) abort();
     close(fd);
-}
-
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = real_clock_gettime ? real_clock_gettime(clock, time)
-                                    : syscall(SYS_clock_gettime, clock, time);
-    if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
-        int64_t time_ns = time->tv_sec * SECOND + time->tv_nsec + control->clock_offset_ns;
-        *time = (struct timespec){time_ns / SECOND, time_ns % SECOND};
-    }
-    return result;
+    redirect_vdso_clock();
 }
 
 /* Returns 0 unless `fd` is a named regular file other than a standard stream. */
