@@ -7,6 +7,7 @@ mod agent;
 mod audit_log;
 mod bootstrap;
 mod cluster;
+mod export_values;
 mod harness;
 mod history;
 mod http;

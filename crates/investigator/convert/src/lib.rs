@@ -9,6 +9,8 @@ mod parquet_file;
 mod perfetto_file;
 mod ros1_message;
 mod ros2_profile;
+mod ros2_types;
+mod schema_index;
 mod table;
 
 pub use csv_file::{CsvEncoder, escape_formulas};

@@ -1,11 +1,11 @@
 //! MCAP with the recorded schemas, and log times in causal order.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use cbb_evidence::{Answer, Event};
-use cbb_format::{ChainId, ChannelSchema, OriginalTimes, SchemaDefinition};
+use cbb_evidence::{Answer, Event, EventId};
+use cbb_format::{ChannelSchema, OriginalTimes, SchemaDefinition};
 use cbb_spill::SpillVec;
 use mcap::records::MessageHeader;
 use parking_lot::Mutex;
@@ -15,6 +15,8 @@ use crate::encoder::{COVERAGE_KEY, encode_coverage};
 use crate::mcap_container::{ChannelRegistry, Chunk, Container, Definitions};
 use crate::ros1_message::Ros1Converter;
 use crate::ros2_profile::{TopicNames, Wrapper, is_ros2_channel};
+use crate::ros2_types::TypeRegistry;
+use crate::schema_index::SchemaIndex;
 use crate::{ExportError, FileEncoder};
 
 /// Writes the `ros2` profile, in which every payload is CDR.
@@ -27,15 +29,14 @@ pub type RawMcapEncoder = Encoder<false>;
 pub struct Encoder<const IS_ROS2: bool> {
     /// One element per listed event.
     log_times: SpillVec<u64>,
-    /// The schema entries by chain, described event type and sequence number.
-    schemas: HashMap<ChainId, HashMap<String, SchemaVersions>>,
+    schema_index: SchemaIndex,
+    /// The schema entries of the listed events. `None` is malformed or redacted.
+    schemas: HashMap<EventId, Option<SchemaEntry>>,
     has_several_robots: bool,
     registry: Arc<Mutex<ChannelRegistry>>,
     /// Used in the `ros2` profile.
     topic_names: Mutex<TopicNames>,
 }
-
-type SchemaVersions = BTreeMap<u64, Option<Arc<SchemaEntry>>>;
 
 /// A recorded schema in the form that the file has.
 struct SchemaEntry {
@@ -45,12 +46,13 @@ struct SchemaEntry {
 
 impl SchemaEntry {
     /// Returns `None` if the payloads of `channel` have no ROS 2 form.
-    fn convert_to_ros2(channel: ChannelSchema) -> Option<Self> {
-        if is_ros2_channel(&channel) {
-            return Some(Self { channel, converter: None });
-        }
-        let (converter, channel) = Ros1Converter::parse_channel(&channel)?;
-        Some(Self { channel, converter: Some(converter) })
+    fn convert_to_ros2(channel: ChannelSchema, types: &mut TypeRegistry) -> Option<Self> {
+        let (converter, mut channel) = match is_ros2_channel(&channel) {
+            true => (None, channel),
+            false => Ros1Converter::parse_channel(&channel).map(|(converter, channel)| (Some(converter), channel))?,
+        };
+        channel.schema = Some(types.register_schema(channel.schema.take()?)?);
+        Some(Self { channel, converter })
     }
 
     /// Appends the message to `output`, unless `payload` cannot be converted.
@@ -89,8 +91,8 @@ pub struct McapPart {
 /// How a message's payload is to be read.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Encoding {
-    /// By the schema entry with this sequence number.
-    Recorded(u64),
+    /// By this schema entry.
+    Recorded(EventId),
     Json,
     Opaque,
     Wrapped(Wrapper),
@@ -124,11 +126,9 @@ impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
                 part.redacted_count += 1;
                 continue;
             };
-            let (schema, start) = (self.find_schema(&event), part.payloads.len());
+            let (schema, start) = (self.find_schema(answer, &event), part.payloads.len());
             let encoding = match schema {
-                Some((sequence, schema)) if schema.write_message(payload, &mut part.payloads) => {
-                    Encoding::Recorded(sequence)
-                }
+                Some((id, schema)) if schema.write_message(payload, &mut part.payloads) => Encoding::Recorded(id),
                 _ if IS_ROS2 => {
                     let wrapper = Wrapper::select(payload);
                     wrapper.write_message(payload, &mut part.payloads);
@@ -191,28 +191,41 @@ impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
 }
 
 impl<const IS_ROS2: bool> Encoder<IS_ROS2> {
+    /// Reads the schemas that the listed events have, and reserves their topics.
     fn load_schemas(&mut self, answer: &Answer) -> Result<(), ExportError> {
-        let mut payloads = answer.payload_reader();
-        for event in answer.loaded_events().filter(Event::is_retained) {
-            if let Some(event_type) = event.event_type().strip_prefix(ChannelSchema::TYPE_PREFIX) {
-                // A malformed or redacted entry still ends the validity of the one before it.
-                let schema = payloads.read(&event)?.and_then(|payload| ChannelSchema::decode(payload).ok());
-                let schema = schema.and_then(|channel| match IS_ROS2 {
-                    true => SchemaEntry::convert_to_ros2(channel),
+        let (mut payloads, mut types, mut topics) = (answer.payload_reader(), TypeRegistry::default(), BTreeSet::new());
+        for wrapper in [Wrapper::String, Wrapper::ByteArray] {
+            SchemaEntry::convert_to_ros2(wrapper.describe_channel(), &mut types);
+        }
+        self.schema_index = SchemaIndex::new(answer);
+        for event in answer.events() {
+            topics.insert((event.robot(), event.event_type()));
+            if let Some(id) = self.schema_index.find_entry(answer, &event).filter(|id| !self.schemas.contains_key(id)) {
+                let channel = payloads.read(&answer.get_event_by_id(id))?.and_then(|it| ChannelSchema::decode(it).ok());
+                let schema = channel.and_then(|channel| match IS_ROS2 {
+                    true => SchemaEntry::convert_to_ros2(channel, &mut types),
                     false => Some(SchemaEntry { channel, converter: None }),
                 });
-                let versions = self.schemas.entry(event.chain()).or_default().entry(event_type.to_owned()).or_default();
-                versions.insert(event.sequence(), schema.map(Arc::new));
+                self.schemas.insert(id, schema);
             }
         }
+        topics
+            .into_iter()
+            .for_each(|(robot, name)| self.topic_names.lock().reserve_name(self.format_topic(robot, name)));
         Ok(())
     }
 
-    /// Returns the schema that is in force for `event`, with the sequence number of its entry.
-    fn find_schema(&self, event: &Event<'_>) -> Option<(u64, &SchemaEntry)> {
-        let versions = self.schemas.get(&event.chain())?.get(event.event_type())?;
-        let (&sequence, schema) = versions.range(..event.sequence()).next_back()?;
-        Some((sequence, schema.as_deref()?))
+    /// Returns the schema that is in force for `event`, with the id of its entry.
+    fn find_schema(&self, answer: &Answer, event: &Event<'_>) -> Option<(EventId, &SchemaEntry)> {
+        let id = self.schema_index.find_entry(answer, event)?;
+        Some((id, self.schemas.get(&id)?.as_ref()?))
+    }
+
+    fn format_topic(&self, robot: &str, event_type: &str) -> String {
+        match self.has_several_robots {
+            true => format!("/{robot}/{}", event_type.strip_prefix('/').unwrap_or(event_type)),
+            false => event_type.to_owned(),
+        }
     }
 
     fn describe_channel(
@@ -236,21 +249,17 @@ impl<const IS_ROS2: bool> Encoder<IS_ROS2> {
         // A recording that was exported before has these keys, and they describe its earlier events.
         channel.metadata.retain(|key, _| !key.starts_with("cbb."));
         channel.metadata.extend(metadata.map(|(key, value)| (key.to_owned(), value.to_owned())));
-        let topic = if self.has_several_robots {
-            format!("/{robot}/{}", event_type.strip_prefix('/').unwrap_or(event_type))
-        } else {
-            event_type.to_owned()
-        };
-        (topic, channel)
+        (self.format_topic(robot, event_type), channel)
     }
 }
 
 /// Returns the channel metadata keys that qualify an event's authenticity, and whether each applies.
-fn list_labels(event: &Event<'_>) -> [(&'static str, bool); 4] {
+fn list_labels(event: &Event<'_>) -> [(&'static str, bool); 5] {
     [
         ("cbb.observed", event.header().flags.observed),
         ("cbb.unsealed", event.is_unsealed()),
         ("cbb.after_revocation", event.is_after_revocation()),
+        ("cbb.forked", event.is_forked()),
         ("cbb.unsaved", !event.is_saved()),
     ]
 }

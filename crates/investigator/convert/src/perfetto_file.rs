@@ -50,6 +50,8 @@ struct SliceArguments<'a> {
     uncertainty_us: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     zone: Option<&'a str>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    subjects: Vec<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     payload: Option<&'a str>,
     #[serde(skip_serializing_if = "Not::not")]
@@ -167,6 +169,7 @@ impl PerfettoEncoder {
             sequence: event.sequence(),
             uncertainty_us: event.interval().latest.abs_diff(event.interval().earliest) / NANOSECONDS_PER_MICROSECOND,
             zone: event.zone(),
+            subjects: event.subjects().collect(),
             payload: text.map(|text| &text[..text.floor_char_boundary(PAYLOAD_PREVIEW_BYTES)]),
             payload_truncated: text.is_some_and(|text| text.len() > PAYLOAD_PREVIEW_BYTES),
             flags: list_flags(&event),
@@ -202,6 +205,7 @@ fn list_flags(event: &Event<'_>) -> Vec<&'static str> {
         ("unsaved", !event.is_saved()),
         ("unsealed", event.is_unsealed()),
         ("after_revocation", event.is_after_revocation()),
+        ("forked", event.is_forked()),
         ("urgent", event.is_urgent()),
         ("retained", event.is_retained()),
         ("observed", event.header().flags.observed),

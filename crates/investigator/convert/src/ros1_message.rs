@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use cbb_format::{ChannelSchema, SchemaDefinition};
 
 use crate::ros2_profile::CDR_HEADER;
+use crate::ros2_types::MAX_TYPE_DEPTH;
 
-const MAX_TYPE_DEPTH: usize = 32;
 /// Alignment and empty messages make CDR longer than its input. A longer result is abandoned.
 const MAX_GROWTH_FACTOR: usize = 8;
 /// The ROS 2 types that have the layout of ROS 1's `time` and `duration`.
@@ -156,7 +156,10 @@ impl DefinitionParser<'_> {
                 // Constants are not on the wire. Only numbers have the same syntax in both versions.
                 if !declaration.starts_with("string") && value.trim().parse::<i64>().is_ok() {
                     let (constant_type, name) = declaration.split_once(char::is_whitespace)?;
-                    definition += &format!("{constant_type} {}={}\n", name.trim().to_uppercase(), value.trim());
+                    let name = name.trim().to_uppercase();
+                    if names.insert(name.clone()) {
+                        definition += &format!("{constant_type} {name}={}\n", value.trim());
+                    }
                 }
                 continue;
             }

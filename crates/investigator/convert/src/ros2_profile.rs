@@ -61,17 +61,33 @@ impl Wrapper {
 pub(crate) struct TopicNames {
     assigned: HashMap<(String, String), String>,
     used: HashSet<String>,
+    /// For the valid form of each topic of the file: the one topic that may have it.
+    owners: HashMap<String, String>,
 }
 
 impl TopicNames {
+    /// Keeps the valid form of `topic` from other topics, unless it is the very name of one.
+    pub(crate) fn reserve_name(&mut self, topic: String) {
+        let name = convert_to_valid_name(&topic);
+        if name == topic || !self.owners.contains_key(&name) {
+            self.owners.insert(name, topic);
+        }
+    }
+
     pub(crate) fn assign_name(&mut self, topic: &str, channel: &ChannelSchema) -> &str {
         let type_name = channel.schema.as_ref().map(|schema| schema.name.clone()).unwrap_or_default();
         self.assigned.entry((topic.into(), type_name)).or_insert_with(|| {
             let base = convert_to_valid_name(topic);
-            let candidates = (1..).map(|number| if number == 1 { base.clone() } else { format!("{base}_{number}") });
-            candidates.into_iter().find(|name| self.used.insert(name.clone())).expect("the range is unbounded")
+            let mut names =
+                iter_suffixed_names(&base).filter(|name| self.owners.get(name).is_none_or(|it| it == topic));
+            names.find(|name| self.used.insert(name.clone())).expect("the range is unbounded")
         })
     }
+}
+
+/// Returns `base`, `base_2`, `base_3` and so on.
+pub(crate) fn iter_suffixed_names(base: &str) -> impl Iterator<Item = String> {
+    (1..).map(move |number| if number == 1 { base.into() } else { format!("{base}_{number}") })
 }
 
 fn convert_to_valid_name(topic: &str) -> String {

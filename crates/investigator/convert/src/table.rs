@@ -36,7 +36,11 @@ pub(crate) fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Res
         Arc::new(BooleanArray::from(events.iter().map(get).collect::<Vec<_>>()))
     };
     let build_times = |get: fn(&Event<'_>) -> i64| -> ArrayRef {
-        Arc::new(TimestampNanosecondArray::from_iter_values(events.iter().map(get)).with_timezone("UTC"))
+        // pandas and NumPy read `i64::MIN` as a missing value.
+        Arc::new(
+            TimestampNanosecondArray::from_iter_values(events.iter().map(|event| get(event).max(i64::MIN + 1)))
+                .with_timezone("UTC"),
+        )
     };
     let build_pose_part = |get: fn((f64, f64, f64)) -> f64| -> ArrayRef {
         Arc::new(events.iter().map(|event| Some(get(event.pose()?.to_metres()))).collect::<Float64Array>())

@@ -155,6 +155,16 @@ impl RawRobot {
     }
 }
 
+/// Uploads the genesis segment, and one segment for each of `ranges`.
+pub async fn upload_ranges(robot: &RawRobot, ranges: &[(u64, u64)]) {
+    let segments = ranges.iter().map(|&(first, last)| robot.build_segment(first, last));
+    robot
+        .connect(0)
+        .await
+        .upload_all(&Vec::from_iter([robot.genesis_segment.clone()].into_iter().chain(segments)))
+        .await;
+}
+
 pub struct Connection {
     reader: Reader,
     writer: Writer,

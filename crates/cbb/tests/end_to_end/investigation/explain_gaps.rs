@@ -3,19 +3,10 @@
 use serde_json::json;
 
 use super::*;
-use crate::ingest::raw_robot::{FIRST_EVENT, RawRobot};
+use crate::ingest::raw_robot::{FIRST_EVENT, RawRobot, upload_ranges};
 
 async fn run_explain(cluster: &TestCluster, options: &str) -> Value {
     cluster.run(&format!("explain {options} --format json")).await.parse_json()
-}
-
-async fn upload_ranges(robot: &RawRobot, ranges: &[(u64, u64)]) {
-    let segments = ranges.iter().map(|&(first, last)| robot.build_segment(first, last));
-    robot
-        .connect(0)
-        .await
-        .upload_all(&Vec::from_iter([robot.genesis_segment.clone()].into_iter().chain(segments)))
-        .await;
 }
 
 #[tokio::test]

@@ -1,0 +1,97 @@
+//! Other tools read the recorded values from exported files.
+
+use cbb_format::{ChannelSchema, SchemaDefinition};
+use parquet::record::RowAccessor;
+
+use crate::harness::TestCluster;
+use crate::ingest::raw_robot::{RawRobot, upload_ranges};
+use crate::investigation::{record_event, start_with_robots};
+
+const ALL_TIME: &str = "--site plant --from 2020-01-01T00:00:00Z --to 2100-01-01T00:00:00Z";
+
+/// Records `definition` as the schema of `/status`, and then a message whose payload is that text.
+fn record_status(robot: &mut RawRobot, definition: &str) {
+    let schema =
+        Some(SchemaDefinition { name: "acme/msg/Status".into(), encoding: "ros2msg".into(), data: definition.into() });
+    let channel = ChannelSchema { message_encoding: "cdr".into(), schema, ..ChannelSchema::default() };
+    let entry_type = format!("{}/status", ChannelSchema::TYPE_PREFIX).leak();
+    robot.record(entry_type, &channel.encode(), |header| header.flags.retained = true);
+    robot.record("/status", definition.as_bytes(), |header| header.flags.retained = false);
+}
+
+/// Returns the topic, the type name, the definition and the payload of each exported message.
+async fn export_messages(cluster: &TestCluster, options: &str) -> Vec<[String; 4]> {
+    cluster.run(&format!("query {ALL_TIME} {options} --format mcap --output events.mcap")).await.assert_success();
+    let file = std::fs::read(cluster.get_path("events.mcap")).unwrap();
+    let describe = |message: mcap::Message<'_>| {
+        let schema = message.channel.schema.as_ref().unwrap();
+        let [definition, payload] = [&schema.data, &message.data].map(|bytes| String::from_utf8_lossy(bytes).into());
+        [message.channel.topic.clone(), schema.name.clone(), definition, payload]
+    };
+    mcap::MessageStream::new(&file).unwrap().map(|message| describe(message.unwrap())).collect()
+}
+
+#[tokio::test]
+async fn each_branch_has_its_own_definition_under_its_own_type_name() {
+    let cluster = TestCluster::start().await;
+    let robot = RawRobot::enroll(&cluster, "cart").await;
+    for definition in ["float64 speed", "float64 distance", "not/a/definition"] {
+        let mut branch = robot.clone();
+        record_status(&mut branch, definition);
+        upload_ranges(&branch, &[(2, 4)]).await;
+    }
+    let mut messages = export_messages(&cluster, "").await;
+    messages.sort_by_key(|message| message[1].clone());
+    let type_names = Vec::from_iter(messages.iter().map(|message| &message[1]));
+    assert_eq!(type_names, ["acme/msg/Status", "acme/msg/Status_2", "std_msgs/msg/String"]);
+    assert!(messages[..2].iter().all(|[_, _, definition, payload]| definition.trim() == payload), "{messages:?}");
+}
+
+#[tokio::test]
+async fn cited_event_gets_no_replaced_definition() {
+    let cluster = TestCluster::start().await;
+    let (mut forklift, mut cart) =
+        (RawRobot::enroll(&cluster, "forklift").await, RawRobot::enroll(&cluster, "cart").await);
+    ["float64 speed", "float64 distance"].into_iter().for_each(|definition| record_status(&mut forklift, definition));
+    upload_ranges(&forklift, &[(2, 4), (6, 6)]).await;
+    [4, 6].into_iter().for_each(|sequence| cart.record_citation(forklift.get_citation(sequence)));
+    upload_ranges(&cart, &[(2, 4)]).await;
+    let messages = export_messages(&cluster, "--robot cart").await;
+    let statuses = messages.iter().filter(|message| message[0].starts_with("/forklift"));
+    assert_eq!(Vec::from_iter(statuses.map(|message| &message[1])), ["acme/msg/Status", "std_msgs/msg/String"]);
+}
+
+#[tokio::test]
+async fn suffix_takes_no_name_of_a_recorded_topic() {
+    let cluster = TestCluster::start().await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    for (topic, payload) in [("/lidar", b"a"), ("/lidar", b"\xff"), ("/lidar-2", b"b"), ("/lidar_2", b"c")] {
+        robot.record(topic, payload, |_| {});
+    }
+    upload_ranges(&robot, &[(2, 6)]).await;
+    let topics = Vec::from_iter(export_messages(&cluster, "").await.into_iter().map(|[topic, ..]| topic));
+    assert_eq!(topics, ["/lidar", "/lidar_3", "/lidar_2_2", "/lidar_2"]);
+}
+
+#[tokio::test]
+async fn unbounded_time_is_not_the_missing_value_of_pandas() {
+    let cluster = TestCluster::start().await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    robot.record_events(1, "");
+    upload_ranges(&robot, &[(2, 3)]).await;
+    cluster.run(&format!("query {ALL_TIME} --format parquet --output events.parquet")).await.assert_success();
+    let file = std::fs::File::open(cluster.get_path("events.parquet")).unwrap();
+    let row = parquet::file::reader::SerializedFileReader::new(file).unwrap().into_iter().next().unwrap().unwrap();
+    let index = row.get_column_iter().position(|(name, _)| name == "earliest").unwrap();
+    assert_eq!(row.get_long(index).unwrap(), i64::MIN + 1);
+}
+
+#[tokio::test]
+async fn trace_names_the_observed_vehicle() {
+    let cluster = start_with_robots("", &["bridge"]).await;
+    record_event(&cluster, "bridge", serde_json::json!({"type": "stop", "observed": true, "subjects": ["acme/7"]}))
+        .await;
+    let trace = cluster.run(&format!("query {ALL_TIME} --format perfetto")).await.parse_json();
+    let stop = trace["traceEvents"].as_array().unwrap().iter().find(|event| event["name"] == "stop").unwrap();
+    assert_eq!(stop["args"]["subjects"][0], "acme/7");
+}

@@ -1,0 +1,154 @@
+//! Gives each ROS 2 type of a file one definition, since readers look types up by name.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use cbb_format::SchemaDefinition;
+
+pub(crate) const MAX_TYPE_DEPTH: usize = 32;
+const SEPARATOR: &str = "================================================================================";
+const PRIMITIVE_TYPES: &str =
+    "bool byte char float32 float64 int8 int16 int32 int64 uint8 uint16 uint32 uint64 string wstring";
+
+/// A field or a constant.
+struct Member<'a> {
+    base_type: &'a str,
+    /// The bounds of a string or an array.
+    bounds: &'a str,
+    name: &'a str,
+    /// A default value, or `=` and a constant's value.
+    value: &'a str,
+}
+
+/// The members of each type of one definition, by `PACKAGE/NAME`.
+type Sections<'a> = HashMap<String, Vec<Member<'a>>>;
+
+/// The types of one file.
+#[derive(Default)]
+pub(crate) struct TypeRegistry {
+    /// By type name: its fields, or its whole IDL text.
+    layouts: HashMap<String, Vec<u8>>,
+}
+
+impl TypeRegistry {
+    /// Returns `schema`, with a suffix on each type whose name already has other fields.
+    /// Returns `None` if it is invalid, or is IDL that differs from an earlier one.
+    pub(crate) fn register_schema(&mut self, schema: SchemaDefinition) -> Option<SchemaDefinition> {
+        if schema.encoding != "ros2msg" {
+            let known = self.layouts.entry(schema.name.clone()).or_insert_with(|| schema.data.to_vec());
+            return (*known == *schema.data).then_some(schema);
+        }
+        let root = shorten_name(&schema.name)?;
+        let (sections, mut renamed) = (parse_sections(&root, str::from_utf8(&schema.data).ok()?)?, BTreeMap::new());
+        self.register_type(&root, &sections, &mut renamed, 0)?;
+        if renamed.len() == sections.len() && renamed.iter().all(|(original, (name, _))| original == name) {
+            return Some(schema);
+        }
+        let (name, mut definition) = renamed.remove(&root)?;
+        renamed.values().for_each(|(name, members)| definition += &format!("{SEPARATOR}\nMSG: {name}\n{members}"));
+        let name = format!("{}{}", schema.name, &name[root.len()..]);
+        Some(SchemaDefinition { name, encoding: schema.encoding, data: definition.into() })
+    }
+
+    /// Returns the name of `original` in the file. `renamed` receives that name and the members, also of its dependencies.
+    fn register_type(
+        &mut self,
+        original: &str,
+        sections: &Sections<'_>,
+        renamed: &mut BTreeMap<String, (String, String)>,
+        depth: usize,
+    ) -> Option<String> {
+        if let Some((name, _)) = renamed.get(original) {
+            return Some(name.clone());
+        }
+        // A reader can know a standard type that the definition omits.
+        let Some(members) = sections.get(original) else { return Some(original.into()) };
+        let (package, _) = original.split_once('/').filter(|_| depth < MAX_TYPE_DEPTH)?;
+        let (mut layout, mut text) = (String::new(), String::new());
+        for Member { base_type, bounds, name, value } in members {
+            let base_type = if PRIMITIVE_TYPES.split(' ').any(|primitive| primitive == *base_type) {
+                (*base_type).to_owned()
+            } else {
+                let full_name = shorten_name(base_type).or_else(|| shorten_name(&format!("{package}/{base_type}")))?;
+                self.register_type(&full_name, sections, renamed, depth + 1)?
+            };
+            text += &format!("{base_type}{bounds} {name} {value}\n");
+            if !value.starts_with('=') {
+                layout += &format!("{base_type}{bounds} {name}\n");
+            }
+        }
+        let mut names = crate::ros2_profile::iter_suffixed_names(original);
+        let name =
+            names.find(|it| *self.layouts.entry(it.clone()).or_insert(layout.clone().into()) == layout.as_bytes())?;
+        renamed.insert(original.into(), (name.clone(), text));
+        Some(name)
+    }
+}
+
+fn is_identifier(text: &str) -> bool {
+    text.starts_with(|first: char| first.is_ascii_alphabetic()) && text.chars().all(is_identifier_character)
+}
+
+fn is_identifier_character(character: char) -> bool {
+    character.is_ascii_alphanumeric() || character == '_'
+}
+
+/// Returns a valid type name without its `/msg`.
+fn shorten_name(name: &str) -> Option<String> {
+    (name.contains('/') && name.split('/').all(is_identifier)).then(|| name.replacen("/msg/", "/", 1))
+}
+
+/// Returns `None` unless `text` is a valid `ros2msg` definition.
+fn parse_sections<'a>(root: &str, text: &'a str) -> Option<Sections<'a>> {
+    let (mut sections, mut section, mut names) =
+        (Sections::from([(root.into(), Vec::new())]), root.to_owned(), HashSet::new());
+    for line in
+        text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#') && *line != SEPARATOR)
+    {
+        if let Some(name) = line.strip_prefix("MSG:") {
+            (section, names) = (shorten_name(name.trim())?, HashSet::new());
+            sections.insert(section.clone(), Vec::new());
+            continue;
+        }
+        let (member_type, rest) =
+            line.split_once(char::is_whitespace).map(|(first, rest)| (first, rest.trim_start()))?;
+        let (base_type, bounds) = member_type.split_at(member_type.find(['[', '<']).unwrap_or(member_type.len()));
+        let (name, value) = rest.split_at(rest.find(|it| !is_identifier_character(it)).unwrap_or(rest.len()));
+        let has_valid_bounds =
+            ["", "[]", "[<=]", "<=", "<=[]", "<=[<=]"].contains(&&*bounds.replace(|it: char| it.is_ascii_digit(), ""));
+        if !(has_valid_bounds && is_identifier(name) && names.insert(name)) {
+            return None;
+        }
+        sections.get_mut(&section)?.push(Member { base_type, bounds, name, value: value.trim_start() });
+    }
+    Some(sections)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn register_text(registry: &mut TypeRegistry, text: &str) -> Option<(String, String)> {
+        let schema = SchemaDefinition { name: "a/msg/B".into(), encoding: "ros2msg".into(), data: text.into() };
+        registry.register_schema(schema).map(|it| (it.name, String::from_utf8(it.data.to_vec()).unwrap()))
+    }
+
+    #[test]
+    fn renames_only_types_whose_fields_differ() {
+        let (mut registry, define) =
+            (TypeRegistry::default(), |fields| format!("C[<=3] c\n{SEPARATOR}\nMSG: a/C\n{fields}\n"));
+        for text in [define("int8 d"), define("# comment\nint8  d 4 # default\nstring<=9 E='#'")] {
+            assert_eq!(register_text(&mut registry, &text), Some(("a/msg/B".into(), text)));
+        }
+        let expected = format!("a/C_2[<=3] c \n{SEPARATOR}\nMSG: a/C_2\nint16 d \n");
+        assert_eq!(register_text(&mut registry, &define("int16 d")), Some(("a/msg/B_2".into(), expected)));
+    }
+
+    #[test]
+    fn rejects_invalid_definitions() {
+        for text in
+            ["a/msg/B", "int8[ a", "int8 a\nint8 a", "int8 1a", "B recursive", "in-t a", "{\"type\": \"object\"}"]
+        {
+            assert_eq!(register_text(&mut TypeRegistry::default(), text), None, "{text}");
+        }
+    }
+}
