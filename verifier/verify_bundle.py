@@ -399,15 +399,15 @@ FIXED_PAYLOAD_LENGTHS = {
 }
 
 
-def decode_genesis(payload: bytes) -> tuple[bytes, str, bytes]:
-    """Return the fleet id, the robot's name and its public key."""
+def decode_genesis(payload: bytes) -> tuple[bytes, str, bytes, bytes]:
+    """Return the fleet id, the robot's name, its public key and any preceding chain's id."""
     reader = Reader(payload)
     fleet, robot_name = reader.read_bytes(16), reader.read_name()
     require(reader.read_byte() == 1, "cbb.genesis has an unknown key algorithm")
     public_key = reader.read_bytes(32)
-    reader.read_option(lambda: reader.read_bytes(72))
+    predecessor = reader.read_option(lambda: reader.read_bytes(72)) or b""
     reader.require_end("cbb.genesis")
-    return fleet, robot_name, public_key
+    return fleet, robot_name, public_key, predecessor[:32]
 
 
 def check_system_payload(entry_type: str, payload: bytes | None) -> None:
@@ -733,7 +733,7 @@ ZoneMap = dict[str, list[Polygon]]
 
 
 class Header(JsonObject):
-    version: int = Field(default=1, ge=1, le=2)
+    version: int = Field(default=1, ge=1, le=3)
     fleet: Bytes16
     selection: Selection
     site: Site
@@ -780,6 +780,7 @@ class RobotRecord(JsonObject):
     chains: list[ChainRecord]
     defects: list[Defect]
     fixed_locations: list[FixedLocation] = []
+    expired_payloads: list[tuple[Bytes32, U64, U64]] = []
 
 
 class PresenceRecord(JsonObject):
@@ -838,6 +839,8 @@ class Robot:
     # The remaining fields are conclusions.
     entries: dict[EntryId, Entry] = field(default_factory=dict)
     branches: list[Branch] = field(default_factory=list)
+    ordered_chains: list[ChainRecord] = field(default_factory=list)
+    is_coverage_withdrawn: bool = False
     is_candidate: bool = False
     is_selected: bool = False
     is_unlocated: bool = False
@@ -860,8 +863,8 @@ def decompress_block(block: bytes) -> bytes:
 
 def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, list[Section]]:
     """Return the manifest and the other sections, all covered by a recorder key's signature."""
-    preambles = (b"cbb bundle\n\x01", b"cbb bundle\n\x02")
-    require(data.startswith(preambles), "the file is not a bundle of version 1 or 2")
+    preambles = (b"cbb bundle\n\x01", b"cbb bundle\n\x02", b"cbb bundle\n\x03")
+    require(data.startswith(preambles), "the file is not a bundle of version 1, 2 or 3")
     reader = Reader(data, offset=12)
     sections = []
     while not reader.is_at_end():
@@ -925,7 +928,7 @@ def read_robot_segment(reader: Reader, record: RobotRecord, fleet: bytes) -> Seg
         segment = verify_segment(reader.read_blob(), record.keys)
         require(any(chain.id == segment.chain for chain in record.chains), "unregistered chain")
         if segment.entries[0].sequence == 0:
-            genesis_fleet, name, key = decode_genesis(segment.entries[0].payload or b"")
+            genesis_fleet, name, key, _ = decode_genesis(segment.entries[0].payload or b"")
             is_own = (genesis_fleet, name) == (fleet, record.name) and key in record.keys
             require(is_own, "cbb.genesis names another fleet, robot or key")
     except VerificationError as error:
@@ -1059,6 +1062,28 @@ def link_entries(robot: Robot, version: int) -> None:
 def get_sealed_branches(robot: Robot, chain: bytes) -> list[Branch]:
     """Return the trunk of `chain`, followed by the branches that show forks."""
     return [b for b in robot.branches if b.chain == chain and b.entry_class == SEALED]
+
+
+def order_chains(robot: Robot, version: int) -> list[ChainRecord]:
+    """Return the chains in the order in which they replace each other."""
+    chains = robot.record.chains
+    if version < 3:
+        return chains
+    genesis_entries = (e for b in robot.branches if (e := b.entries[0]).sequence == 0)
+    predecessors = {e.chain: decode_genesis(e.payload or b"")[3] for e in genesis_entries}
+    ordered: list[ChainRecord] = []
+    remaining = {chain.id: chain for chain in chains}
+    for chain in chains:
+        start, chain_id = len(ordered), chain.id
+        while chain_id in remaining:
+            ordered.insert(start, remaining.pop(chain_id))
+            chain_id = predecessors.get(chain_id, b"")
+    classes = {(branch.chain, branch.entry_class) for branch in robot.branches}
+    return [
+        c
+        for c in ordered
+        if c is chains[0] or (c.id, SEALED) in classes or (c.id, AFTER_REVOCATION) not in classes
+    ]
 
 
 def has_defect(robot: Robot, chain: bytes, reason: str, first: int, last: int) -> bool:
@@ -1380,7 +1405,7 @@ def find_cause(robot: Robot, chain: bytes, first: int, last: int, default: str) 
         for defect in robot.record.defects
         if defect.chain == chain and defect.first_sequence <= last and first <= defect.last_sequence
     }
-    causes = ("recorder_loss", "expired", "gap", "time_unknown")
+    causes = ("recorder_loss", "replicas_unavailable", "expired", "gap", "time_unknown")
     return next((reason for reason in causes if reason in reasons), default)
 
 
@@ -1414,8 +1439,8 @@ def find_entry_before_loss(trunk: list[Entry], loss: Entry) -> Entry | None:
     return next((e for e in earlier if (e.boot, e.monotonic_time) <= start), None)
 
 
-def find_chain_spans(robot: Robot, chain_index: int, window: Interval) -> list[MissingSpan]:
-    chains = robot.record.chains
+def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[MissingSpan]:
+    chains, window = robot.ordered_chains, header.selection.window
     chain = chains[chain_index].id if chains else b""
     sealed_branches = get_sealed_branches(robot, chain)
     trunk = sealed_branches[0].entries if sealed_branches else []
@@ -1449,8 +1474,12 @@ def find_chain_spans(robot: Robot, chain_index: int, window: Interval) -> list[M
         if entry.type in LOSS_TYPES and entry.payload and len(entry.payload) == 8:
             add_span(find_entry_before_loss(trunk, entry), entry.time.latest, "overflow")
         previous, next_sequence = entry, entry.sequence + 1
-    for defect in (d for d in robot.record.defects if d.chain == chain and d.reason == "expired"):
-        expired = [e for e in trunk if defect.first_sequence <= e.sequence <= defect.last_sequence]
+    expired_payloads = robot.record.expired_payloads
+    if header.version < 3:
+        defects = (d for d in robot.record.defects if d.reason == "expired")
+        expired_payloads = [(d.chain, d.first_sequence, d.last_sequence) for d in defects]
+    for expired_chain, first, last in expired_payloads:
+        expired = [e for e in trunk if expired_chain == chain and first <= e.sequence <= last]
         if expired:
             add_span(expired[0], expired[-1].time.latest, "expired")
     add_span(previous, end, find_cause(robot, chain, next_sequence, MAX_U64, "not_sealed"))
@@ -1723,54 +1752,103 @@ def find_fixed_location(record: RobotRecord, start: int, end: int) -> FixedLocat
     return locations[-1] if placed_at[-1] <= locations[-1].since <= deadline else None
 
 
-def locate_entries(robot: Robot, header: Header, region: Region) -> int:
+MAX_LINKING_ENTRIES, MAX_HISTORY_ENTRIES = 4096, 1024
+
+
+def is_superseded_tail(robot: Robot, branch: Branch, window: Interval) -> bool:
+    last = branch.entries[-1]
+    return (branch.entry_class == UNSEALED and last.time.is_before(window)) and any(
+        entry.time.is_before(window) and (entry.boot, entry.sequence) > (last.boot, last.sequence)
+        for sealed in get_sealed_branches(robot, branch.chain)
+        for entry in sealed.entries
+    )
+
+
+def starts_after_window(robot: Robot, branch: Branch, window: Interval) -> bool:
+    later_ids = [c.id for c in robot.record.chains[1:] if c.registered_at > window.latest]
+    entries = (entry for entry in branch.entries if not window.is_before(entry.time))
+    return branch.chain in later_ids and all(
+        entry.type.startswith("cbb.") and not entry.zone for entry in entries
+    )
+
+
+def list_lineage(robot: Robot, branch: Branch, window: Interval, version: int) -> list[Entry]:
+    ids = [chain.id for chain in robot.ordered_chains]
+    earlier_ids = ids[: ids.index(branch.chain)] if branch.chain in ids else []
+    trunks = [trunk for chain in earlier_ids for trunk in get_sealed_branches(robot, chain)[:1]]
+    trunks = [trunk for trunk in trunks if version < 3 or trunk.entries[-1].time.is_before(window)]
+    return [e for trunk in trunks for e in trunk.entries] + branch.ancestors + branch.entries
+
+
+def locate_entries(robot: Robot, header: Header, region: Region, version: int) -> int:
     record, selection, window = robot.record, header.selection, header.selection.window
     start = get_service_windows(robot, header)[0].earliest
     fixed = find_fixed_location(record, start, selection.end)
     default = region.locate_fixed(fixed) if fixed else UNKNOWN
     all_time = selection.model_copy(update={"start": MIN, "end": MAX})
     placements = get_site_windows(record, all_time, MIN, MAX)
-    chain_ids = [chain.id for chain in record.chains]
+    is_strict = version >= 3
+    arrival = max((p.earliest for p in placements if p.earliest <= start), default=MIN)
+    placements = [p for p in placements if not is_strict or p.overlaps(window)]
 
     def locate_branch(branch: Branch) -> int:
-        earlier_ids = chain_ids[: chain_ids.index(branch.chain)]
-        trunks = [trunk for chain in earlier_ids for trunk in get_sealed_branches(robot, chain)[:1]]
+        entries = list_lineage(robot, branch, window, version)
+        last_before = next((e.sequence for e in reversed(entries) if e.time.is_before(window)), 0)
+        can_lack_vehicles = is_strict and (last_before > MAX_HISTORY_ENTRIES or arrival > MIN)
         unreported = Track(region, window, start + FIRST_LOCATION_LEAD_NS, UNKNOWN)
+        unreported.has_all_entries = not can_lack_vehicles
         own = replace(unreported, default=default)
         vehicles: dict[str, Track] = {}
-        can_lack_vehicles = has_passed_window = False
-        for entry in (
-            [e for trunk in trunks for e in trunk.entries] + branch.ancestors + branch.entries
-        ):
-            if entry.predecessor is None and (entry.chain, entry.sequence) != (chain_ids[0], 0):
+        has_passed_window = False
+        for entry in entries:
+            is_before = entry.time.is_before(window)
+            if entry.predecessor is None and entry.hash != record.chains[0].id:
                 for track in (own, unreported, *vehicles.values()):
                     track.add_hole(entry.time)
                 can_lack_vehicles |= not has_passed_window
+            is_overflow = entry.type == "cbb.overflow" and is_before
+            if is_strict and (is_overflow or entry.sequence == 0):
+                own.is_point_linked = False
+                for track in vehicles.values():
+                    track.zone, track.overlap, track.is_point_linked = "", UNKNOWN, False
+                if is_overflow:
+                    own.has_all_entries = unreported.has_all_entries = False
             has_passed_window |= window.is_before(entry.time)
             track = own
-            if entry.flags & 4 and entry.subjects:
+            if is_of_vehicle(entry):
+                if is_strict and entry.time.latest < arrival:
+                    continue
                 track = vehicles.setdefault(entry.subjects[0], replace(unreported))
             pose = entry.pose if any(map(entry.time.overlaps, placements)) else None
             track.add_entry(entry, get_position(pose) if pose else None)
+            is_outdated = is_before and last_before - entry.sequence > MAX_LINKING_ENTRIES
+            if is_strict and pose and is_outdated:
+                track.is_point_linked = False
         tracks = [*vehicles.values()]
         tracks += [own] if not vehicles or own.has_location or default != UNKNOWN else []
         unloaded = [UNKNOWN] if vehicles and can_lack_vehicles else []
         return max([track.finish() for track in tracks] + unloaded)
 
-    return max(map(locate_branch, list_current_branches(robot, selection)), default=default)
+    presences = [
+        locate_branch(b)
+        for b in list_current_branches(robot, selection)
+        if not is_strict
+        or not (is_superseded_tail(robot, b, window) or starts_after_window(robot, b, window))
+    ]
+    return max(presences + [default] * (is_strict and len(placements) > 1), default=default)
 
 
 def list_current_branches(robot: Robot, selection: Selection) -> list[Branch]:
-    chains = robot.record.chains
-    replaced_chains = {
+    chains = robot.ordered_chains
+    current_chains = {
         chain.id
         for index, chain in enumerate(chains)
-        if any(later.registered_at < selection.start for later in chains[index + 1 :])
+        if all(later.registered_at >= selection.start for later in chains[index + 1 :])
     }
     return [
         b
         for b in robot.branches
-        if not (b.chain in replaced_chains and b.entries[-1].time.is_before(selection.window))
+        if b.chain in current_chains or not b.entries[-1].time.is_before(selection.window)
     ]
 
 
@@ -1817,13 +1895,17 @@ def is_selected_in_version_1(robot: Robot, selection: Selection) -> bool:
 def assess_entries(robot: Robot, header: Header) -> tuple[list[MissingSpan], int]:
     """Return the missing spans of a candidate without presence seals, and its presence."""
     selection, spans = header.selection, []
-    for chain_index in range(max(len(robot.record.chains), 1)):
-        spans += find_chain_spans(robot, chain_index, selection.window)
+    for chain_index in range(max(len(robot.ordered_chains), 1)):
+        spans += find_chain_spans(robot, chain_index, header)
     if has_wall_clock_bracket(robot, selection.window):
         spans.append(MissingSpan(selection.window, "time_unknown"))
     if header.version == 1:
         return spans, INSIDE if is_selected_in_version_1(robot, selection) else OUTSIDE
-    return spans, locate_in_area(header, lambda region: locate_entries(robot, header, region))
+    return spans, locate_robot(robot, header, header.version)
+
+
+def locate_robot(robot: Robot, header: Header, version: int) -> int:
+    return locate_in_area(header, lambda region: locate_entries(robot, header, region, version))
 
 
 def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpan], int]:
@@ -1903,6 +1985,7 @@ def find_hole_cause(robot: Robot, hole: Hole) -> str:
 def assess_robot(robot: Robot, header: Header) -> None:
     """Apply steps 2 to 4 to `robot`."""
     link_entries(robot, header.version)
+    robot.ordered_chains = order_chains(robot, header.version)
     attach_anchors(robot, header.node_keys)
     for branch in robot.branches:
         assign_times(branch, robot.record, header)
@@ -1915,6 +1998,8 @@ def assess_robot(robot: Robot, header: Header) -> None:
         robot.is_selected = presence != OUTSIDE
         # The rule of version 1 shows no absence.
         robot.is_unlocated = presence == (OUTSIDE if header.version == 1 else UNKNOWN)
+        if header.version == 2 and not robot.is_selected and not robot.presence_seals:
+            robot.is_unlocated = locate_robot(robot, header, 3) != OUTSIDE
         silences = [span for span in spans if robot.presence_seals and span.reason != "fork"]
         holes = [
             MissingSpan(Interval(hole.start, hole.end), find_hole_cause(robot, hole))
@@ -1922,6 +2007,10 @@ def assess_robot(robot: Robot, header: Header) -> None:
             if silences
         ]
         robot.missing_spans = clip_spans(holes, site_windows) or clip_spans(spans, site_windows)
+        if not robot.state.is_available and (header.version >= 3 or not robot.missing_spans):
+            robot.is_coverage_withdrawn, reason = header.version < 3, "replicas_unavailable"
+            robot.missing_spans = [span for span in robot.missing_spans if span.reason != reason]
+            robot.missing_spans += [MissingSpan(window, reason) for window in site_windows]
         if header.version > 1:
             robot.missing_spans = join_spans(robot, site_windows)
 
@@ -1989,11 +2078,23 @@ def verify_path(path: list[PathStep], entries: dict[Token, Entry]) -> list[Entry
     return steps
 
 
-def find_retained_entries(branch: Branch, window: Interval) -> list[Entry]:
-    retained = [entry for entry in branch.entries if entry.flags & 2]
-    before = [entry for entry in retained if entry.time.is_before(window)]
-    last_before = {(e.type, e.source.partition("mcap_times=")[0]): e for e in before}
-    return [*last_before.values(), *(entry for entry in retained if entry.time.overlaps(window))]
+def find_retained_entries(robot: Robot, header: Header) -> list[Entry]:
+    def list_latest(entries: Iterable[Entry]) -> Iterable[Entry]:
+        return {(e.type, e.source.partition("mcap_times=")[0]): e for e in entries}.values()
+
+    window, current = header.selection.window, list_current_branches(robot, header.selection)
+    context: list[Entry] = []
+    earlier: list[Entry] = []
+    for branch in robot.branches:
+        retained = [entry for entry in branch.entries if entry.flags & 2]
+        context += [entry for entry in retained if entry.time.overlaps(window)]
+        latest = list_latest(entry for entry in retained if entry.time.is_before(window))
+        earlier += latest
+        is_current = branch in current and not is_superseded_tail(robot, branch, window)
+        context += latest if is_current or header.version < 3 else []
+    indexes = {chain.id: index for index, chain in enumerate(robot.ordered_chains)}
+    earlier.sort(key=lambda e: (indexes.get(e.chain, -1), e.boot, e.sequence, e.hash))
+    return [*context, *list_latest(earlier)]
 
 
 def list_events(robots: list[Robot], header: Header) -> tuple[set[Entry], set[Entry]]:
@@ -2006,8 +2107,7 @@ def list_events(robots: list[Robot], header: Header) -> tuple[set[Entry], set[En
     for robot in robots:
         matching = find_matching_entries(robot, selection)
         result.update(e for e in matching if robot.is_selected or selected_names & {*e.subjects})
-        for branch in robot.branches if robot.is_selected else []:
-            retained.update(find_retained_entries(branch, selection.window))
+        retained.update(find_retained_entries(robot, header) if robot.is_selected else [])
         robot.is_accountable = bool(
             (robot.is_candidate and not robot.presence_seals)
             or any(entry.subjects for entry in matching)
@@ -2067,7 +2167,8 @@ def check_listing(
             if entry.payload is None and (entry in result or entry in context):
                 is_declared = entry.type in redaction.types or name in redaction.robots
                 require(is_declared, f"undeclared redaction of entry {entry.sequence} of {name!r}")
-    incomplete = {(r.record.name, span.reason) for r in robots for span in r.missing_spans}
+    stated = [robot for robot in robots if not robot.is_coverage_withdrawn]
+    incomplete = {(r.record.name, span.reason) for r in stated for span in r.missing_spans}
     incomplete = {pair for pair in incomplete if version > 1 or pair[1] != "time_unknown"}
     candidates = {robot.record.name for robot in robots if robot.is_candidate}
     shown = Claims(
@@ -2663,7 +2764,8 @@ def describe_coverage(report: Report) -> Iterator[Statement]:
     unlocated = Counter(robot.is_selected for robot in report.robots if robot.is_unlocated)
     text = "Robots that are selected only because their location is unknown"
     yield from state_count("missing", "unlocated", unlocated[True], text)
-    text = "Robots that this version 1 bundle leaves out, without proof that they were outside the"
+    text = f"Robots that this version {report.header.version} bundle leaves out, without proof "
+    text += "that they were outside the"
     yield from state_count("missing", "absence_unproven", unlocated[False], text + " selected area")
     text = "Robots elsewhere or unselected whose entries are not in the bundle, and which the "
     text += "recorder states it holds in full"

@@ -226,7 +226,7 @@ async fn user_of_one_site_reads_all_of_its_events_and_the_headers_that_they_cite
     assert_eq!(ancestors[1]["redacted"], true);
     let relation = sites.post_json("/v1/explain", json!({"event": root, "other_event": reply})).await;
     assert_eq!(relation["proven_by_hashes"], true);
-    assert_eq!(sites.send_request(Method::POST, "/v1/explain", &json!({"event": order})).await.0, 403);
+    assert_eq!(sites.send_request(Method::POST, "/v1/explain", &json!({"event": order})).await.0, 404);
 }
 
 #[tokio::test]

@@ -69,7 +69,8 @@ impl Reason {
 /// A known cause that affects a range of a chain: a finding, or a deletion by retention.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Defect {
-    /// One of `Fork`, `Gap`, `RecorderLoss`, `Expired` and `TimeUnknown`, or `NotSealed` for entries of a revoked key.
+    /// One of `Fork`, `Gap`, `RecorderLoss`, `ReplicasUnavailable`, `Expired` and `TimeUnknown`, or `NotSealed` for
+    /// entries of a revoked key.
     pub reason: Reason,
     /// The affected entries. A fork affects every entry from the start of the range.
     pub sequences: RangeInclusive<u64>,
@@ -86,6 +87,8 @@ pub struct ChainStatus {
     pub is_available: bool,
     /// Known forks and causes of holes.
     pub defects: Vec<Defect>,
+    /// The entries that are present without their payloads, which have expired.
+    pub expired_payloads: Vec<RangeInclusive<u64>>,
 }
 
 /// A part of the window in which entries may be missing.
@@ -142,9 +145,9 @@ pub fn find_missing_spans(
     }
 
     // Entries whose payloads have expired are still there, so they leave no hole.
-    for defect in status.defects.iter().filter(|defect| defect.reason == Reason::Expired) {
-        let start = entries.partition_point(|entry| entry.sequence < *defect.sequences.start());
-        let end = entries.partition_point(|entry| entry.sequence <= *defect.sequences.end());
+    for sequences in &status.expired_payloads {
+        let start = entries.partition_point(|entry| entry.sequence < *sequences.start());
+        let end = entries.partition_point(|entry| entry.sequence <= *sequences.end());
         if start < end {
             add_span(Reason::Expired, Some(start), times[end - 1].interval.latest);
         }
@@ -212,7 +215,7 @@ impl ChainStatus {
             })
         };
         // The recorder's own causes come first, so that a robot is never blamed for them.
-        [Reason::RecorderLoss, Reason::Expired, Reason::Gap, Reason::TimeUnknown]
+        [Reason::RecorderLoss, Reason::ReplicasUnavailable, Reason::Expired, Reason::Gap, Reason::TimeUnknown]
             .into_iter()
             .find(|&reason| is_affected(reason))
             .unwrap_or(default)

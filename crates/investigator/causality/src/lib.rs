@@ -25,7 +25,10 @@ pub use entry::{ChainEntry, EntryKind};
 pub use geometry::{Circle, Point, Polygon};
 pub use graph::{Dependency, DependencySource, NodeId, Track};
 pub use interval::{EntryTime, Interval, TimeBasis, Window, to_signed_time};
-pub use location::{Absence, FIRST_LOCATION_LEAD_NS, IndexedAbsence, LocationReport, Presence, Tracker};
+pub use location::{
+    Absence, FIRST_LOCATION_LEAD_NS, IndexedAbsence, LocationReport, MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES,
+    Presence, Tracker,
+};
 pub use narrowing::{
     Narrowed, estimate_end_times, estimate_summary_times, find_clock_anomalies, list_undated_entries, narrow_window,
 };

@@ -10,6 +10,11 @@ use crate::{Area, Interval, Point, Region, Window};
 /// Every recorder starts with a few system entries that have none.
 pub const FIRST_LOCATION_LEAD_NS: i64 = 5 * NANOSECONDS_PER_SECOND;
 
+/// A pose excludes a robot only if at most this many entries follow it before the window.
+pub const MAX_LINKING_ENTRIES: u64 = 4096;
+/// With more entries before the window, a robot can have had an earlier location, and a bridge another vehicle.
+pub const MAX_HISTORY_ENTRIES: u64 = 1024;
+
 /// Evidence that a robot was outside a region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Absence(());
@@ -152,6 +157,21 @@ impl<'a> Tracker<'a> {
         if time.is_before(self.window) || !self.has_location {
             (self.is_point_linked, self.has_all_entries) = (false, false);
         }
+    }
+
+    /// Notes that the last pose can have been replaced. It can still select the robot.
+    pub fn unlink_pose(&mut self) {
+        self.is_point_linked = false;
+    }
+
+    /// Notes that the last zone can have been replaced.
+    pub fn clear_zone(&mut self) {
+        (self.zone, self.overlap) = ("", Overlap::Unknown);
+    }
+
+    /// Notes that a location can precede the first one that is added.
+    pub fn unlink_history(&mut self) {
+        self.has_all_entries = false;
     }
 
     /// Notes that the entries which follow were not searched for a pose. The line to one can meet the region.

@@ -5,8 +5,8 @@ use cbb_format::{Seal, Summary, SummaryFlags};
 use crate::geometry::Overlap;
 use crate::narrowing::{has_branches, is_unclean_restart};
 use crate::{
-    ClockPolicy, Hole, IndexedAbsence, Interval, Narrowed, Presence, PresenceRecord, Region, Window,
-    estimate_summary_times, to_signed_time,
+    ClockPolicy, Hole, IndexedAbsence, Interval, MAX_LINKING_ENTRIES, Narrowed, Presence, PresenceRecord, Region,
+    Window, estimate_summary_times, to_signed_time,
 };
 
 /// The number of summaries after a window that are tried for a seal which is certainly after it.
@@ -24,7 +24,7 @@ pub struct PoseNeighbours<'a> {
     pub previous: Option<&'a Summary>,
     /// The first summary with a pose after the run.
     pub next: Option<&'a Summary>,
-    /// Whether every entry from `previous` to the run can be read.
+    /// Whether every entry from `previous` to the run can be read, and none is an overflow.
     pub is_previous_linked: bool,
     /// Whether an entry before the run has a subject. Summaries mix the locations of a bridge's vehicles.
     pub can_be_bridge: bool,
@@ -59,7 +59,10 @@ impl PresencePlanner<'_> {
         mut read_seal: impl FnMut(u64) -> Result<Seal, E>,
     ) -> Result<Option<PresenceRecord>, E> {
         let run = self.get_run();
-        let is_needed = |it: &&Summary| !it.subjects.is_empty() || it.flags.intersects(SummaryFlags::UNMERGED);
+        let needed_flags = SummaryFlags(SummaryFlags::UNMERGED.0 | SummaryFlags::EXPIRED.0);
+        let is_needed = |it: &&Summary| !it.subjects.is_empty() || it.flags.intersects(needed_flags);
+        // A bundle reads such a robot and names its expired payloads, so a query must too.
+        let needs_proof = self.needs_proof || run.iter().any(|it| it.flags.intersects(SummaryFlags::REDACTED));
         let overlaps = Vec::from_iter(self.regions.iter().map(|region| {
             run.chunk_by(|left, right| left.zones == right.zones).map(|it| region.measure_zones(it[0])).max()
         }));
@@ -77,7 +80,7 @@ impl PresencePlanner<'_> {
             let poses = self.neighbours.previous.into_iter().chain(run.iter().copied()).chain(self.neighbours.next);
             let is_missed = !region.meets_path(poses.filter_map(|summary| summary.bounds));
             record.indexed_absence = overlaps[region_index]
-                .filter(|_| is_missed && !self.needs_proof)
+                .filter(|_| is_missed && !needs_proof)
                 .and_then(|overlap| self.find_indexed_absence(region_index, overlap))
                 .filter(|absence| absence.is_conclusive || record.holes.is_empty());
             let is_apart = |(_, last): &StoredRun<'_>| region.measure_zone(&last.last_zone) == Overlap::Disjoint;
@@ -191,7 +194,11 @@ impl PresencePlanner<'_> {
         let PoseNeighbours { previous, is_previous_linked, .. } = self.neighbours;
         // Only the seals show whether each of several zone intervals has a pose.
         let is_conclusive = overlap == Overlap::Disjoint || {
-            let Summary { zones, last_zone, .. } = previous.filter(|_| is_previous_linked)?;
+            // The last entry before the window is at most the end of the first summary that is not before it.
+            let last =
+                self.summaries[self.narrowed.overlapping.start.min(self.summaries.len() - 1)].range.sequences.last;
+            let is_recent = |it: &&Summary| last.saturating_sub(it.range.sequences.first) <= MAX_LINKING_ENTRIES;
+            let Summary { zones, last_zone, .. } = previous.filter(|_| is_previous_linked).filter(is_recent)?;
             zones.len() == 1
                 && self.get_run().iter().all(|it| it.zones == *zones)
                 && self.regions[region_index].can_poses_exclude(last_zone)

@@ -276,12 +276,10 @@ impl Answer {
     pub fn reselect(self, selection: Selection) -> Result<Self, EvidenceError> {
         selection.validate()?;
         selection.check_inside(&self.header.selection)?;
+        self.check_zone_names(&selection.zones)?;
         let unknown_types = selection.list_absent_types(&self.robots);
-        let outer = &self.header.selection;
-        let is_area_added = self.header.is_area_added
-            || selection.near != outer.near
-            || selection.zones.is_empty() != outer.zones.is_empty();
-        let header = EvidenceHeader { selection, unknown_types, is_area_added, ..self.header };
+        let gathered_selection = self.header.gathered_selection.or(Some(self.header.selection));
+        let header = EvidenceHeader { selection, unknown_types, gathered_selection, ..self.header };
         let mut robots = self.robots;
         robots.iter_mut().try_for_each(|robot| robot.apply_selection(&header))?;
         assemble(header, robots)

@@ -21,6 +21,8 @@ pub(crate) struct Coverage {
     pub missing: Vec<Incomplete>,
     /// What the two brackets of a covered robot depend on.
     pub basis: TimeBasis,
+    /// Whether an earlier version of the bundle claims that the robot is covered, although it had no quorum.
+    pub is_withdrawn: bool,
 }
 
 /// The verdict on a robot's location.
@@ -59,13 +61,16 @@ pub(crate) fn assess_coverage(
         return Ok(None);
     }
     let location = Location { presence: Presence::Unknown, is_selected: true, last_poses: Vec::new() };
-    let coverage = Coverage { location, missing: Vec::new(), basis: TimeBasis::Proven };
+    let coverage = Coverage { location, missing: Vec::new(), basis: TimeBasis::Proven, is_withdrawn: false };
     let mut assessor = Assessor { robot, header, window: selection.window(), site_windows, coverage };
     match &robot.presence {
         None => assessor.assess_segments(),
         Some(presence) => assessor
             .assess_presence(presence)
             .map_err(|reason| EvidenceError::InvalidPresence { robot: robot.record.name.clone(), reason })?,
+    }
+    if !robot.is_available {
+        assessor.add_unavailable_window();
     }
     if header.version > BundleVersion::V1 {
         assessor.join_spans();
@@ -82,6 +87,20 @@ struct Assessor<'a> {
 }
 
 impl Assessor<'_> {
+    /// The replicas that did not answer can hold a fork, or a later declaration of a loss, for any part of the window.
+    fn add_unavailable_window(&mut self) {
+        if self.header.version < BundleVersion::V3 {
+            self.coverage.is_withdrawn = self.coverage.missing.is_empty();
+            if !self.coverage.is_withdrawn {
+                return;
+            }
+        }
+        let reason = Reason::ReplicasUnavailable;
+        let parts = Vec::from_iter(self.coverage.missing.extract_if(.., |span| span.reason == reason));
+        let last_zone = parts.into_iter().find_map(|span| span.last_zone).unwrap_or_default();
+        self.add_missing_span(MissingSpan { reason, span: self.window, previous_index: None }, &last_zone);
+    }
+
     /// Makes one row of the spans that report the same loss. A lasting `overflow` is declared before each
     /// entry. Retention leaves the system entries, and each branch and each hole reports its own expiry.
     fn join_spans(&mut self) {
@@ -118,9 +137,9 @@ impl Assessor<'_> {
     fn assess_segments(&mut self) {
         let robot = self.robot;
         // A robot without a registered chain is missing like a chain without entries.
-        for chain_index in 0..robot.record.chains.len().max(1) {
+        for chain_index in 0..robot.ordered_chains.len().max(1) {
             let trunk =
-                robot.record.chains.get(chain_index).and_then(|chain| robot.list_sealed_branches(chain.id).next());
+                robot.ordered_chains.get(chain_index).and_then(|chain| robot.list_sealed_branches(chain.id).next());
             let (entries, times) = trunk.map_or((&[][..], &[][..]), |trunk| (&trunk.entries, &trunk.timeline.times));
             for mut span in find_missing_spans(entries, times, &self.get_chain_status(chain_index), self.window) {
                 if span.reason == Reason::BacklogPending && trunk.is_some_and(|it| self.is_revoked_hole(it, span)) {
@@ -139,7 +158,11 @@ impl Assessor<'_> {
         }
         let (header, locator) = (self.header, Locator::new(robot, self.header, self.site_windows[0].from));
         self.coverage.location =
-            Location::new(header, locator.locate(), || is_selected_by_entries(robot, &header.selection));
+            Location::new(header, locator.locate(header.version), || is_selected_by_entries(robot, &header.selection));
+        if header.version == BundleVersion::V2 && !self.coverage.location.is_selected {
+            // The bundle lacks the robot's events, but proves its absence only by the current rules.
+            self.coverage.location.presence = locator.locate(BundleVersion::V3).min(Presence::Unknown);
+        }
         if self.coverage.location.is_selected {
             self.coverage.location.last_poses = locator.list_last_poses();
         }
@@ -191,12 +214,18 @@ impl Assessor<'_> {
     }
 
     /// Adds the spans of `holes`. An attestation never makes a robot covered: if none is in a site window, `default` spans them all.
+    /// The holes of a wider selection also attest that the rest of its window is stored.
     fn add_holes(&mut self, holes: &[Hole], default: &Hole, status: &ChainStatus) {
         let describe = |hole: &Hole, span| MissingSpan { reason: hole.get_reason(status), span, previous_index: None };
         for hole in holes {
             self.add_missing_span(describe(hole, Window { from: hole.from, to: hole.to }), &hole.last_zone);
         }
-        if self.coverage.missing.is_empty() {
+        let gathered_window = self.header.gathered_selection.as_ref().map(|selection| selection.window());
+        let is_attested = gathered_window.is_some_and(|window| {
+            let windows = self.robot.record.list_site_windows(&self.header.selection.site, window);
+            holes.iter().any(|hole| windows.iter().any(|it| hole.from.max(it.from) <= hole.to.min(it.to)))
+        });
+        if self.coverage.missing.is_empty() && !(is_attested && self.header.version > BundleVersion::V1) {
             self.add_missing_span(describe(default, self.window), &default.last_zone);
         }
     }
@@ -209,16 +238,23 @@ impl Assessor<'_> {
 
     fn get_chain_status(&self, chain_index: usize) -> ChainStatus {
         let record = &self.robot.record;
-        let chain = record.chains.get(chain_index);
+        let chain = self.robot.ordered_chains.get(chain_index);
         let defects = record.defects.iter().filter(|defect| chain.is_some_and(|chain| chain.id == defect.chain));
         let mut defects: Vec<Defect> = defects
             .map(|defect| Defect { reason: defect.reason, sequences: defect.first_sequence..=defect.last_sequence })
             .collect();
         let loaded_fork = chain.and_then(|chain| self.robot.find_fork(chain.id));
         defects.extend(loaded_fork.map(|sequence| Defect { reason: Reason::Fork, sequences: sequence..=sequence }));
+        let expired_payloads = if self.header.version < BundleVersion::V3 {
+            defects.iter().filter(|it| it.reason == Reason::Expired).map(|it| it.sequences.clone()).collect()
+        } else {
+            let ranges = record.expired_payloads.iter().filter(|(id, ..)| chain.is_some_and(|chain| chain.id == *id));
+            ranges.map(|&(_, first, last)| first..=last).collect()
+        };
         ChainStatus {
+            expired_payloads,
             started_at: chain.filter(|_| chain_index > 0).map_or(i64::MIN, |chain| chain.registered_at),
-            superseded_at: record.chains.get(chain_index + 1).map(|next| next.registered_at),
+            superseded_at: self.robot.ordered_chains.get(chain_index + 1).map(|next| next.registered_at),
             is_available: self.robot.is_available,
             defects,
         }

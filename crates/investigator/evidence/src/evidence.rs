@@ -59,10 +59,9 @@ pub struct EvidenceHeader {
     pub unknown_types: Vec<String>,
     /// For a proof of order in place of a selection: the steps of the hash path, the earliest first.
     pub path: Vec<EntryReference>,
-    /// Whether the selection has an area that the evidence was not gathered for. It then need not
-    /// have each robot's first pose after the window.
+    /// The selection that the evidence was gathered for, if `selection` has been narrowed since.
     #[serde(skip)]
-    pub is_area_added: bool,
+    pub gathered_selection: Option<Selection>,
 }
 
 impl EvidenceHeader {

@@ -176,10 +176,10 @@ impl<'a> Builder<'a> {
     }
 
     fn list_retained(&mut self) {
-        for track in 0..self.table.get_track_count() {
-            let (robot_index, branch_index) = self.table.get_indexes(track);
-            for index in self.robots[robot_index].list_retained_context(self.header, branch_index) {
-                self.add_context(EventId { track, index });
+        for (robot_index, robot) in self.robots.iter().enumerate() {
+            for position in robot.list_retained_context(self.header) {
+                let track = self.table.get_track(robot_index, position.branch);
+                self.add_context(EventId { track, index: position.index as u32 });
             }
         }
     }

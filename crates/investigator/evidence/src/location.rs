@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use cbb_causality::{FIRST_LOCATION_LEAD_NS, Interval, LocationReport, Presence, Region, Tracker, Window};
+use cbb_causality::{
+    EntryKind, FIRST_LOCATION_LEAD_NS, Interval, LocationReport, MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES, Presence,
+    Region, Tracker, Window,
+};
 use cbb_format::system::is_system_type;
 use cbb_format::{ChainId, Pose};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::chain::Branch;
 use crate::entry_table::LoadedEntry;
-use crate::{DecodedRobot, Event, EvidenceHeader};
+use crate::{BundleVersion, DecodedRobot, Event, EvidenceHeader};
 
 /// The pose that is in force at the start of a window.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,18 +70,43 @@ impl<'a> Locator<'a> {
         }
     }
 
-    pub fn locate(&self) -> Presence {
+    /// Returns where the rules of `version` place the robot.
+    pub fn locate(&self, version: BundleVersion) -> Presence {
         if self.robot.get_streamed().is_some_and(|streamed| streamed.is_inside) {
             return Presence::Inside;
         }
         let selection = &self.header.selection;
         let fixed = self.robot.record.get_fixed_location(Window { from: self.start, to: selection.to });
-        self.header.get_area().locate(|_, region| {
+        let (robot, window, is_strict) = (self.robot, selection.window(), version >= BundleVersion::V3);
+        let is_current = |branch: &&Branch| {
+            robot.can_be_current(branch, window)
+                && !(is_strict && (robot.is_superseded_tail(branch, window) || self.starts_after_window(branch)))
+        };
+        // A robot that returns to the site has no location there yet.
+        let has_returned = is_strict && robot.list_event_windows(self.header, window).len() > 1;
+        self.header.get_area().locate(|index, region| {
             let default = fixed.map_or(Presence::Unknown, |fixed| region.locate_fixed(&fixed.zone, fixed.point));
-            let branches =
-                self.robot.branches.iter().filter(|branch| self.robot.can_be_current(branch, selection.window()));
-            branches.map(|branch| self.locate_branch(branch, region, default)).max().unwrap_or(default)
+            // The evidence need not have the first pose after the window for a region that it was not gathered for.
+            let is_added = self.header.gathered_selection.as_ref().is_some_and(|gathered| {
+                if index == 0 && !selection.zones.is_empty() {
+                    gathered.zones.is_empty()
+                } else {
+                    gathered.near.is_none()
+                }
+            });
+            let branches = robot.branches.iter().filter(is_current);
+            let presences = branches.map(|branch| self.locate_branch(branch, region, default, version, is_added));
+            presences.chain(has_returned.then_some(default)).max().unwrap_or(default)
         })
+    }
+
+    /// Returns whether `branch` is of a chain that was registered after the window, and has no event or zone until then.
+    fn starts_after_window(&self, branch: &Branch) -> bool {
+        let (robot, window) = (self.robot, self.header.selection.window());
+        let count = branch.timeline.times.partition_point(|time| !time.interval.is_after(window));
+        let mut entries = branch.locations[..count].iter().map(|&location| robot.get_entry(location));
+        robot.record.chains.iter().skip(1).any(|chain| chain.id == branch.chain && chain.registered_at > window.to)
+            && entries.all(|entry| is_system_type(entry.event_type()) && entry.zone().is_empty())
     }
 
     /// Returns the last pose before the window of the robot and of each of its vehicles.
@@ -90,7 +118,7 @@ impl<'a> Locator<'a> {
                 times.take_while(|it| it.is_before(self.header.selection.window())).zip(&branch.locations)
             {
                 let entry = self.robot.get_entry(location);
-                if let Some(pose) = self.get_pose(entry, time) {
+                if let Some(pose) = self.get_pose(entry, time, BundleVersion::V3) {
                     let found = (time, branch.chain, entry.header().sequence, pose);
                     let known = latest.entry(get_vehicle(entry)).or_insert(found);
                     *known = if known.0 <= time { found } else { *known };
@@ -107,18 +135,26 @@ impl<'a> Locator<'a> {
         latest.into_iter().map(describe).collect()
     }
 
-    fn get_pose(&self, entry: LoadedEntry<'_>, time: Interval) -> Option<Pose> {
-        entry.header().pose.filter(|_| self.placements.iter().any(|&placement| time.overlaps(placement)))
+    fn get_pose(&self, entry: LoadedEntry<'_>, time: Interval, version: BundleVersion) -> Option<Pose> {
+        let window = self.header.selection.window();
+        let is_in_force = |placement: &Window| {
+            time.overlaps(*placement)
+                && (version < BundleVersion::V3 || Interval::new(placement.from, placement.to).overlaps(window))
+        };
+        entry.header().pose.filter(|_| self.placements.iter().any(is_in_force))
     }
 
     /// Returns `branch` after the branches that lead to it, each with the number of its entries that do.
-    fn list_lineage(&self, branch: &'a Branch) -> Vec<(&'a Branch, usize)> {
-        let robot = self.robot;
+    /// An earlier chain that goes on into the window has another writer, or is located by itself.
+    fn list_lineage(&self, branch: &'a Branch, version: BundleVersion) -> Vec<(&'a Branch, usize)> {
+        let (robot, window) = (self.robot, self.header.selection.window());
         let get_previous = |&(branch, _): &(&'a Branch, usize)| match branch.parent {
             Some(parent) => Some((&robot.branches[parent.branch], parent.index + 1)),
             None => {
-                let earlier = robot.record.chains.iter().take_while(|chain| chain.id != branch.chain);
-                let trunk = earlier.filter_map(|chain| robot.list_sealed_branches(chain.id).next()).last()?;
+                let chain_index = robot.ordered_chains.iter().position(|chain| chain.id == branch.chain)?;
+                let earlier = robot.ordered_chains[..chain_index].iter();
+                let mut trunks = earlier.filter_map(|chain| robot.list_sealed_branches(chain.id).next());
+                let trunk = trunks.rfind(|trunk| version < BundleVersion::V3 || trunk.has_ended_before(window))?;
                 Some((trunk, trunk.entries.len()))
             }
         };
@@ -127,15 +163,33 @@ impl<'a> Locator<'a> {
         lineage
     }
 
-    fn locate_branch(&self, branch: &'a Branch, region: &Region<'_>, default: Presence) -> Presence {
+    fn locate_branch(
+        &self,
+        branch: &'a Branch,
+        region: &Region<'_>,
+        default: Presence,
+        version: BundleVersion,
+        is_region_added: bool,
+    ) -> Presence {
         let window = self.header.selection.window();
         let deadline = self.start.saturating_add(FIRST_LOCATION_LEAD_NS);
         let mut own = Tracker::new(region, window, deadline, default);
         // A vehicle starts from this state, which has seen only the holes.
         let mut unreported = Tracker::new(region, window, deadline, Presence::Unknown);
         let mut vehicles: BTreeMap<&str, Tracker<'_>> = BTreeMap::new();
-        let (mut can_lack_vehicles, mut has_passed_window) = (false, false);
-        for (branch, count) in self.list_lineage(branch) {
+        let (lineage, is_strict) = (self.list_lineage(branch, version), version >= BundleVersion::V3);
+        let last_before_window = lineage.iter().rev().find_map(|&(branch, count)| {
+            branch.entries[..branch.count_entries_before(window).min(count)].last().map(|entry| entry.sequence)
+        });
+        let last_before_window = last_before_window.unwrap_or(0);
+        // The recorder reads no history past this limit or across a move, so what is loaded by chance must not count.
+        let arrival = self.placements.iter().rfind(|it| it.from <= self.start).map_or(i64::MIN, |it| it.from);
+        let mut can_lack_vehicles = is_strict && (last_before_window > MAX_HISTORY_ENTRIES || arrival > i64::MIN);
+        if can_lack_vehicles {
+            [&mut own, &mut unreported].into_iter().for_each(Tracker::unlink_history);
+        }
+        let mut has_passed_window = false;
+        for (branch, count) in lineage {
             let is_first_chain = self.robot.record.chains.first().is_some_and(|chain| chain.id == branch.chain);
             for index in 0..count {
                 let (entry, time) =
@@ -143,39 +197,43 @@ impl<'a> Locator<'a> {
                 if !(branch.entries[index].is_linked || (is_first_chain && entry.header().sequence == 0)) {
                     vehicles.values_mut().chain([&mut own, &mut unreported]).for_each(|it| it.add_hole(time));
                     can_lack_vehicles |= !has_passed_window;
-                    if self.header.is_area_added && has_passed_window {
+                    if is_region_added && has_passed_window {
                         vehicles.values_mut().chain([&mut own]).for_each(Tracker::add_unsearched_entries);
+                    }
+                }
+                let is_overflow = branch.entries[index].kind == EntryKind::Overflow && time.is_before(window);
+                if is_strict && (is_overflow || entry.header().sequence == 0) {
+                    vehicles.values_mut().for_each(Tracker::clear_zone);
+                    vehicles.values_mut().chain([&mut own]).for_each(Tracker::unlink_pose);
+                    if is_overflow {
+                        [&mut own, &mut unreported].into_iter().for_each(Tracker::unlink_history);
                     }
                 }
                 has_passed_window |= time.is_after(window);
                 let tracker = match get_vehicle(entry) {
+                    Some(_) if is_strict && time.latest < arrival => continue,
                     Some(name) => vehicles.entry(name).or_insert_with(|| unreported.clone()),
                     None => &mut own,
                 };
-                let point = self.get_pose(entry, time).map(Pose::get_position_mm);
+                let point = self.get_pose(entry, time, version).map(Pose::get_position_mm);
                 tracker.add_report(LocationReport {
                     time,
                     zone: entry.zone(),
                     point,
                     is_system: is_system_type(entry.event_type()),
                 });
+                let age = last_before_window.saturating_sub(entry.header().sequence);
+                if is_strict && point.is_some() && time.is_before(window) && age > MAX_LINKING_ENTRIES {
+                    tracker.unlink_pose();
+                }
             }
         }
-        if self.header.is_area_added {
+        if is_region_added {
             vehicles.values_mut().chain([&mut own]).for_each(Tracker::add_unsearched_entries);
         }
         // A bridge is where its vehicles are, and one that has been silent for long is in no loaded entry.
         let own = (vehicles.is_empty() || own.has_location() || default != Presence::Unknown).then(|| own.finish());
         let unloaded = (can_lack_vehicles && !vehicles.is_empty()).then_some(Presence::Unknown);
         vehicles.into_values().map(Tracker::finish).chain(own).chain(unloaded).max().unwrap_or(Presence::Unknown)
-    }
-}
-
-impl DecodedRobot {
-    /// Returns false for a branch that ended before `window` and whose chain was replaced before it.
-    pub(crate) fn can_be_current(&self, branch: &Branch, window: Window) -> bool {
-        let mut later_chains = self.record.chains.iter().skip_while(|chain| chain.id != branch.chain).skip(1);
-        let has_ended = branch.timeline.times.last().is_some_and(|time| time.interval.is_before(window));
-        !(has_ended && later_chains.any(|chain| chain.registered_at < window.from))
     }
 }

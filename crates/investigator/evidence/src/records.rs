@@ -47,7 +47,8 @@ pub struct ChainRecord {
 pub struct DefectRecord {
     /// The affected chain.
     pub chain: ChainId,
-    /// One of `Fork`, `Gap`, `RecorderLoss`, `Expired` and `TimeUnknown`, or `NotSealed` for entries of a revoked key.
+    /// One of `Fork`, `Gap`, `RecorderLoss`, `ReplicasUnavailable`, `Expired` and `TimeUnknown`, or `NotSealed` for
+    /// entries of a revoked key.
     pub reason: Reason,
     /// The first affected entry.
     pub first_sequence: u64,
@@ -86,6 +87,9 @@ pub struct RobotRecord {
     /// Where it was registered to be, in ascending order of time.
     #[serde(default)]
     pub fixed_locations: Vec<FixedLocation>,
+    /// For each branch: its chain, and the first and the last entry of the selection whose payload has expired.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub expired_payloads: Vec<(ChainId, u64, u64)>,
 }
 
 impl RobotRecord {

@@ -36,7 +36,7 @@ impl EvidenceHeader {
             attested_holes: Default::default(),
             unknown_types: Vec::new(),
             path: Vec::new(),
-            is_area_added: false,
+            gathered_selection: None,
         }
     }
 }
@@ -64,6 +64,7 @@ impl RobotRecord {
                 .iter()
                 .map(|chain| ChainRecord { id: chain.id, registered_at: chain.registered_at })
                 .collect(),
+            expired_payloads: Vec::new(),
             fixed_locations: state.get_fixed_locations(robot.id).to_vec(),
             defects: state
                 .findings

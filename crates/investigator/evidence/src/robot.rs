@@ -1,7 +1,5 @@
 //! The part of an evaluation that needs only one robot's evidence.
 
-use std::collections::BTreeSet;
-
 use cbb_causality::{AnomalyCause, EntryKind, PresenceRecord, Window};
 use cbb_format::{ChainId, Seal, StreamClass, Token};
 use cbb_spill::SpillVec;
@@ -25,6 +23,8 @@ pub struct DecodedRobot {
     pub(crate) findings: Vec<FindingRecord>,
     pub(crate) segments: SpillVec<LoadedSegment>,
     pub(crate) branches: Vec<Branch>,
+    /// The result of [`Self::order_chains`].
+    pub(crate) ordered_chains: Vec<crate::ChainRecord>,
     /// One element per branch.
     pub(crate) indexes: Vec<BranchIndex>,
     /// `None` for a robot that only gives context.
@@ -129,6 +129,7 @@ impl DecodedRobot {
             branches,
             indexes,
             coverage,
+            ordered_chains: Vec::new(),
             streamed: None,
             skipped: Vec::new(),
             options,
@@ -160,6 +161,21 @@ impl DecodedRobot {
         defects.retain(|defect| !self.record.defects.contains(defect));
         self.record.defects.extend(&defects);
         !defects.is_empty()
+    }
+
+    /// States which entries of the selection have no payload, for a recorder: only retention removes one from its records.
+    pub fn note_expired_payloads(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
+        let find_range = |(branch, index): (&Branch, &BranchIndex)| {
+            let matching =
+                branch.locations.iter().zip(index.is_matching.iter()).filter(|(_, is_matching)| **is_matching);
+            let entries = matching.map(|(&location, _)| self.get_entry(location));
+            let mut sequences = entries.filter(|it| it.get_payload_range().is_none()).map(|it| it.header().sequence);
+            let first = sequences.next()?;
+            Some((branch.chain, first, sequences.next_back().unwrap_or(first)))
+        };
+        self.record.expired_payloads = self.branches.iter().zip(&self.indexes).filter_map(find_range).collect();
+        self.coverage = assess_coverage(self, header)?;
+        Ok(())
     }
 
     /// Adds the `skipped` entries of each chain. The next [`Self::add_batches`] evaluates them.
@@ -263,6 +279,7 @@ impl DecodedRobot {
                 trunk.link_across(&skipped.sequences);
             }
         }
+        self.ordered_chains = self.order_chains(header.version);
         self.clock_error_bound_ns = header.site.clock_error_bound_ns;
         if self.has_excerpts() {
             self.apply_attested_times()?;
@@ -362,19 +379,6 @@ impl DecodedRobot {
     #[inline]
     pub(crate) fn get_token(&self, location: Location) -> Token {
         self.segments[location.segment as usize].decoded.get_token(location.row as usize)
-    }
-
-    /// Returns the retained entries of a branch that are in force during the window, if the robot is
-    /// selected. An entry replaces the earlier one with the same type and source.
-    pub(crate) fn list_retained_context(&self, header: &EvidenceHeader, branch_index: usize) -> Vec<u32> {
-        let (branch, mut replaced) = (&self.branches[branch_index], BTreeSet::new());
-        let is_in_force = |&index: &u32| {
-            let entry = self.get_entry(branch.locations[index as usize]);
-            !branch.timeline.times[index as usize].interval.is_before(header.selection.window())
-                || replaced.insert((entry.event_type(), cbb_format::OriginalTimes::split_source(entry.source()).0))
-        };
-        let retained = self.indexes[branch_index].retained.iter().rev().filter(|_| self.is_selected());
-        retained.copied().filter(is_in_force).collect()
     }
 
     /// Returns the sealed branches of `chain`, the trunk first.

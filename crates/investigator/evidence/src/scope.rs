@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use cbb_format::FindingKind;
 use cbb_format::system::is_redactable_type;
 
 use crate::listing::Listing;
@@ -119,7 +120,7 @@ impl SiteScope {
         let branches = robot.branches.iter().filter(|branch| Some(branch.chain) == finding.chain);
         let mut entries = branches.flat_map(|branch| branch.entries.iter().zip(&branch.timeline.times));
         // A retained entry belongs to its robot's later sites too.
-        finding.kind == cbb_format::FindingKind::RetainedLimit
+        matches!(finding.kind, FindingKind::RetainedLimit | FindingKind::RetainedUnconfirmed)
             || reported_at.is_some_and(|time| self.overlaps(&robot.record, Interval::new(time, time)))
             || sequences.is_some_and(|sequences| {
                 entries

@@ -4,7 +4,7 @@ use cbb_causality::{Circle, Window};
 use cbb_format::system::is_system_type;
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodedRobot, format_time};
+use crate::{Answer, DecodedRobot, format_time};
 
 /// A site, a time window, and optional filters. Times are nanoseconds since the Unix epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +46,9 @@ pub enum SelectionError {
     /// A selection on a bundle asks for more than the bundle holds.
     #[error("the selection is not inside the bundle's selection: {0}")]
     OutsideBundle(String),
+    /// A selection on a bundle names a zone that the bundle does not.
+    #[error("unknown zone {0:?}: neither the bundle's map nor any of its entries names it")]
+    UnknownZone(String),
 }
 
 impl Selection {
@@ -126,5 +129,22 @@ impl Selection {
             return Ok(());
         };
         Err(SelectionError::OutsideBundle(reason))
+    }
+}
+
+impl Answer {
+    /// Checks that the evidence names each of `zones`. Every robot would be outside a mistyped one.
+    pub fn check_zone_names(&self, zones: &[String]) -> Result<(), SelectionError> {
+        let has_zone = |robot: &DecodedRobot, zone: &str| {
+            robot.record.fixed_locations.iter().any(|location| location.zone == zone)
+                || robot.list_standalone_seals().any(|seal| seal.body.zone == zone)
+                || robot.segments.iter().flat_map(|it| it.decoded.iter_entries()).any(|entry| entry.zone() == zone)
+        };
+        let is_known = |zone: &String| {
+            self.header.selection.zones.contains(zone)
+                || self.header.maps.iter().any(|map| map.0.contains_key(zone))
+                || self.robots.iter().any(|robot| has_zone(robot, zone))
+        };
+        zones.iter().find(|zone| !is_known(zone)).map_or(Ok(()), |zone| Err(SelectionError::UnknownZone(zone.clone())))
     }
 }

@@ -120,7 +120,8 @@ impl AnswerSummary {
                 summary.coverage_basis.insert(name.clone(), coverage.basis);
             }
             summary.incomplete.extend_from_slice(&coverage.missing);
-            summary.findings.extend_from_slice(&robot.findings);
+            let findings = robot.findings.iter().filter(|it| it.kind != FindingKind::RetainedUnconfirmed);
+            summary.findings.extend(findings.cloned().chain(robot.list_unconfirmed_retained(header)));
             summary.findings.extend(list_new_findings(robot));
         }
         // A finding about a citation is in the evidence of both of its robots.

@@ -210,6 +210,23 @@ async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, 
     Ok(loader)
 }
 
+/// Interrupts the export if a robot has moved inside the window since the session's registry was read. The entries that
+/// were loaded while the log was awaited can then be of another site.
+async fn check_moves(loader: &Loader<'_>) -> Result<(), QueryError> {
+    let (session, cluster) = (loader.session, &loader.session.shards.cluster);
+    if session.is_state_confirmed {
+        cluster.confirm_state().await;
+    }
+    let state = cluster.control.get_state();
+    for (robot, known) in loader.robots.keys().filter_map(|&id| state.robots.get(id).zip(session.state.robots.get(id)))
+    {
+        if robot.site_history.get(known.site_history.len()).is_some_and(|it| it.since <= loader.header.selection.to) {
+            return Err(QueryError::Interrupted(format!("robot {:?} moved to another site", robot.name)));
+        }
+    }
+    Ok(())
+}
+
 async fn finish_export(
     mut loader: Loader<'_>,
     log: &ProofSource,
@@ -234,6 +251,7 @@ async fn finish_export(
     }
     proofs.merge(seal_proofs.proofs);
     session.timer.end_phase("seals");
+    check_moves(&loader).await?;
     let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
     answer.retain_needed_proofs(&mut proofs);

@@ -7,15 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_evidence::{DefectRecord, EvidenceError, EvidenceSegment};
-use cbb_format::{CitationDigest, NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
+use cbb_format::{CitationDigest, NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags};
 use cbb_platform::Platform;
 use cbb_replica::Replica;
 use cbb_spill::retain_bytes;
 
-use crate::expiry::has_expiry;
 use crate::holders::HolderClient;
-use crate::messages::ReadRecords;
-use crate::plan::RobotPlan;
+use crate::messages::{ListExtents, ReadRecords};
+use crate::plan::{RobotPlan, describe_unreadable};
 use crate::reconcile::Portion;
 use crate::revocation::Revocations;
 use crate::service::process_page;
@@ -29,8 +28,12 @@ pub(crate) struct Fetched {
     pub(crate) segments: Vec<EvidenceSegment>,
     /// The citations in the records, except in archived ones.
     pub(crate) citations: Vec<CitationDigest>,
-    /// The tombstones, and the records with expired payloads.
-    pub(crate) expired: Vec<StoredRecord>,
+    pub(crate) tombstones: Vec<StoredRecord>,
+    pub(crate) has_expired_payloads: bool,
+    /// The ranges that no replica served.
+    pub(crate) unreadable: Vec<DefectRecord>,
+    /// Whether a quorum answered the index lookup, and the registry has every chain that it holds.
+    pub(crate) is_confirmed: bool,
     /// The records that are saved as sealed, but arrived after their key's revocation.
     pub(crate) revoked: Vec<DefectRecord>,
     /// Whether a quorum answered the index lookup and everything that it holds was read.
@@ -57,25 +60,30 @@ pub(crate) struct Fetcher {
 impl Fetcher {
     /// Reads the records of `plan`.
     pub(crate) async fn fetch_segments(&self, plan: &RobotPlan) -> Result<Fetched, QueryError> {
-        let mut is_available = plan.is_available;
+        let (mut is_confirmed, mut has_expired_payloads) = (plan.is_available, false);
         let mut can_repair = plan.is_available;
         // A record can straddle two portions. It is saved only if both say so.
         let mut segments = BTreeMap::new();
-        let (mut expired, mut citations) = (Vec::new(), Vec::new());
+        let (mut tombstones, mut citations, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
         let (revocations, mut revoked) = (Revocations::new(&plan.robot), Vec::new());
         for (stream, portion) in &plan.portions {
             // A new chain cannot be registered without a Raft majority.
             if (self.is_last_attempt || !plan.is_available)
                 && !plan.robot.chains.iter().any(|chain| chain.id == stream.chain)
             {
-                is_available = false;
+                is_confirmed = false;
                 continue;
             }
             let mut holders = self.holders.rank_holders(stream, &portion.holders);
-            let mut sequences = portion.sequences.clone();
-            while !sequences.is_empty() {
+            let (mut parts, mut is_split) = (vec![portion.sequences.clone()], false);
+            while let Some(sequences) = parts.pop() {
+                if sequences.is_empty() {
+                    continue;
+                }
                 let page = match plan.find_records(stream, &sequences) {
-                    (records, _) if records.is_empty() => self.read_page(&mut holders, *stream, sequences).await,
+                    (records, _) if records.is_empty() => {
+                        self.read_page(&mut holders, *stream, sequences.clone()).await
+                    }
                     (records, remainder) => Some(Page { records, remainder }),
                 };
                 let Some(page) = page else {
@@ -83,23 +91,29 @@ impl Fetcher {
                         let cause = format!("nodes {holders:?} did not serve robot {}", plan.robot.name);
                         return Err(QueryError::Interrupted(cause));
                     }
-                    is_available = false;
-                    break;
+                    if std::mem::replace(&mut is_split, true) {
+                        unreadable
+                            .extend(sequences.get_ranges().iter().map(|&it| describe_unreadable(stream.chain, it)));
+                    } else {
+                        parts = self.split_by_extent(&mut holders, *stream, sequences).await;
+                    }
+                    continue;
                 };
                 cbb_spill::check_space().map_err(EvidenceError::from)?;
                 if !portion.is_saved && can_repair {
                     can_repair = self.repair_records(page.records.clone()).await;
                 }
                 let is_saved = portion.is_saved || can_repair;
-                expired.extend(page.records.iter().filter(|record| has_expiry(record)).cloned());
+                tombstones.extend(page.records.iter().filter(|record| record.is_tombstone()).cloned());
                 for record in page.records.iter().filter(|record| !record.is_tombstone()) {
                     citations.extend(record.metadata.iter_citation_digests());
+                    has_expired_payloads |= record.get_summary().flags.intersects(SummaryFlags::REDACTED);
                     revoked.extend(revocations.find_defect(record));
                     (segments.entry((*stream, record.get_summary().range)))
                         .and_modify(|segment: &mut EvidenceSegment| segment.is_saved &= is_saved)
                         .or_insert_with(|| EvidenceSegment::from_record(record, is_saved));
                 }
-                sequences = page.remainder;
+                parts.push(page.remainder);
             }
         }
         revoked.dedup_by(|next, run| {
@@ -109,7 +123,36 @@ impl Fetcher {
             }
             is_adjacent
         });
-        Ok(Fetched { segments: segments.into_values().collect(), citations, expired, revoked, is_available })
+        let is_available = is_confirmed && unreadable.is_empty() && !plan.omissions.has_unreadable();
+        let segments = segments.into_values().collect();
+        Ok(Fetched {
+            segments,
+            citations,
+            tombstones,
+            has_expired_payloads,
+            unreadable,
+            is_confirmed,
+            revoked,
+            is_available,
+        })
+    }
+
+    /// Splits `sequences` into the part of each archived extent and the rest, so that a failed read affects only one.
+    async fn split_by_extent(
+        &self,
+        holders: &mut [NodeId],
+        stream: StreamKey,
+        mut sequences: SequenceSet,
+    ) -> Vec<SequenceSet> {
+        let request = ListExtents(ReadRecords { stream, sequences: sequences.clone() });
+        let extents = self.holders.call(holders, &request, |extents, _| async { Ok(extents) }).await;
+        let mut parts = Vec::new();
+        for extent in extents.unwrap_or_default() {
+            parts.push(sequences.intersect(&SequenceSet::from_iter([extent])));
+            sequences.remove(extent);
+        }
+        parts.push(sequences);
+        parts
     }
 
     /// Writes `portions` of `stream` to a quorum without keeping them, and returns whether that succeeded.

@@ -141,7 +141,8 @@ impl Session {
             return Err(QueryError::from_entry_count(entry_count));
         }
         // An unavailable shard can hide entries whose subjects name a selected robot.
-        Arc::make_mut(&mut loader.header).is_fork_absence_confirmed = plans.iter().all(|plan| plan.is_available);
+        Arc::make_mut(&mut loader.header).is_fork_absence_confirmed =
+            plans.iter().all(|plan| plan.is_available && !plan.omissions.has_unreadable());
         let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
         plans.retain(|plan| {
             let is_requested = named_robots.is_empty() || named_robots.contains(&plan.robot.name);
@@ -159,6 +160,7 @@ impl Session {
         plans: Vec<RobotPlan>,
     ) -> Result<Loader<'a>, QueryError> {
         self.load_coverage(&mut loader, plans).await?;
+        loader.trim_to_scope().await?;
         self.timer.end_phase("decode");
 
         let selection = loader.header.selection.clone();
@@ -204,7 +206,11 @@ impl Session {
             let is_forked =
                 self.state.findings.iter_robot(robot.id).any(|record| record.finding.kind == FindingKind::Fork);
             let is_fixed = !self.state.get_fixed_locations(robot.id).is_empty();
-            Need::Window { accepts_seals: robot.chains.len() == 1 && !is_forked && !is_fixed && !is_retired }
+            let has_moved =
+                robot.site_history.iter().skip(1).any(|it| (selection.from..=selection.to).contains(&it.since));
+            Need::Window {
+                accepts_seals: robot.chains.len() == 1 && !has_moved && !is_forked && !is_fixed && !is_retired,
+            }
         };
         let robots = robots.filter(|robot| robot.can_have_events_in(site.id, selection.from, selection.to));
         robots.map(|robot| (robot.clone(), get_need(robot))).collect()

@@ -14,7 +14,9 @@ use cbb_storage::Store;
 
 use crate::count_service::CountMatches;
 use crate::irregularities::FindIrregularities;
-use crate::messages::{ContainsEntries, FindNames, IndexLookup, QuorumRead, ReadRecords, ShardRequest, ShardResponse};
+use crate::messages::{
+    ContainsEntries, FindNames, IndexLookup, ListExtents, QuorumRead, ReadRecords, ShardRequest, ShardResponse,
+};
 use crate::path_search::ReadEdges;
 use crate::scan::Scan;
 use crate::seal_proofs::ReadSeals;
@@ -52,6 +54,9 @@ pub(crate) fn register_handlers(
     handlers.register_read(mesh, |service, read: CountMatches| async move { service.count_matches(read).await });
     handlers.register_read(mesh, |service, read: ContainsEntries| async move { service.check_entries(read).await });
     handlers.register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });
+    handlers.register_read(mesh, |service, ListExtents(read)| async move {
+        Ok(service.store.list_archived_ranges(&read.stream, read.sequences).await?)
+    });
     handlers.register_read(mesh, |service, read: PlanStream| async move { service.plan_stream(read).await });
     handlers.register_transfer(
         mesh,

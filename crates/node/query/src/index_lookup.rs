@@ -1,28 +1,29 @@
 //! Finds, in a replica's indexes, the entries that a query needs.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use cbb_causality::{ClockPolicy, OverlapCache, PresencePlanner, Window, estimate_summary_times, list_undated_entries};
 use cbb_evidence::SkippedEntries;
 use cbb_format::{
     NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags, TimeInterval,
 };
-use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex, StreamStatus};
+use cbb_storage::{BlockSummary, SearchInterrupt, StoreError, StreamIndex, StreamStatus};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::messages::{ChainNeed, IndexLookup, Need, RobotNeed, Scope, StreamLookup, StreamSearch};
 use crate::pose_search::PoseSearch;
 use crate::presence_proof::{FetchedSeal, LookupInterrupt, PresenceProof};
+use crate::retained_search::add_retained;
 use crate::service::{Service, ServiceError, concatenate_records};
 use crate::type_filter::TypeFilter;
 use crate::window_search::{Block, find_losses, find_proven_range, list_summaries, locate_window, narrow_to_records};
 
 /// For a longer window, the size of each stream's part is checked before its blocks are listed.
 const MAX_UNCHECKED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
-/// The most earlier records of one stream that are read for their retained entries.
-const MAX_RETAINED_RECORDS: usize = 4096;
+/// The archive's index pages are awaited for this long, which leaves time to answer before the call's timeout.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(7);
 /// A replica that lags by more records costs the index lookup a second round trip.
 const RECENT_HEAD_COUNT: usize = 4;
 /// A replica whose head is this long after a window expects that the others hold all of the window too.
@@ -60,14 +61,8 @@ enum Outcome {
     /// It is a bystander that does not concern the result.
     Irrelevant,
     /// As [`LookupInterrupt::MissingSeal`].
-    MissingSeal(Box<Subject>, u64),
-    Found {
-        robot_index: usize,
-        lookup: StreamLookup,
-        /// The first sequence of the window's run, if retained entries precede it and are needed.
-        retained_end: Option<u64>,
-        is_forked: bool,
-    },
+    MissingSeal(u64),
+    Found(StreamLookup),
 }
 
 impl Service {
@@ -75,6 +70,7 @@ impl Service {
         let scope = &request.scope;
         let context =
             Arc::new(LookupContext { scope: scope.clone(), caches: Default::default(), attached_bytes: 0.into() });
+        let deadline = tokio::time::Instant::now() + ARCHIVE_TIMEOUT;
         let is_long = scope.window.to.saturating_sub(scope.window.from) > MAX_UNCHECKED_WINDOW_NS;
         let mut reply: Vec<Vec<StreamLookup>> = request.robots.iter().map(|_| Vec::new()).collect();
         // The ranges are read before the indexes, so every entry that they name is considered.
@@ -82,63 +78,75 @@ impl Service {
         for (robot_index, robot) in request.robots.into_iter().enumerate() {
             for status in self.store.list_streams(robot.robot) {
                 if is_long && !matches!(robot.need, Need::Bystander | Need::Entries(_) | Need::Ranges) {
-                    check_entry_count(self.count_entries(&status, scope.window).await?, scope)?;
+                    let entry_count = skip_unreadable(self.count_entries(&status, scope.window).await)?;
+                    check_entry_count(entry_count.unwrap_or(0), scope)?;
                 }
                 let (robot, is_delegated) = (robot.clone(), robot.lookup_node.is_some_and(|node| node != self.node));
-                subjects.push((
-                    status.key,
-                    Subject { robot_index, robot, is_delegated, status, fetched_seals: Vec::new() },
-                ));
+                subjects.push(Subject { robot_index, robot, is_delegated, status, fetched_seals: Vec::new() });
             }
         }
         let mut entry_count = 0;
         while !subjects.is_empty() {
-            let (context, mut seal_reads) = (context.clone(), Vec::new());
-            let look_up =
-                move |index: &StreamIndex<'_>, subject: &Subject| match look_up_stream(index, &context, subject) {
-                    Ok(outcome) => Ok(outcome),
-                    Err(LookupInterrupt::MissingSeal(sequence)) => {
-                        Ok(Outcome::MissingSeal(subject.clone().into(), sequence))
+            let shared = Arc::new(subjects);
+            let requests = shared.iter().enumerate().map(|(index, subject)| (subject.status.key, index)).collect();
+            let (context, arguments) = (context.clone(), shared.clone());
+            let look_up = move |index: &StreamIndex<'_>, subject_index: &usize| {
+                look_up_stream(index, &context, &arguments[*subject_index]).or_else(|interrupt| match interrupt {
+                    LookupInterrupt::MissingSeal(sequence) => Ok(Outcome::MissingSeal(sequence)),
+                    LookupInterrupt::Index(interrupt) => Err(interrupt),
+                })
+            };
+            let outcomes = self.store.search_readable_streams(requests, Some(deadline), look_up).await?;
+            let mut repetitions = Vec::new();
+            for (subject, (outcome, unreadable)) in shared.iter().zip(outcomes) {
+                let mut lookup = match outcome {
+                    Outcome::Irrelevant if unreadable.is_empty() => continue,
+                    Outcome::Irrelevant => describe_stream(&subject.status, Some(StreamSearch::default())),
+                    Outcome::MissingSeal(sequence) => {
+                        repetitions.push(self.add_seal(subject.clone(), Some(sequence)));
+                        continue;
                     }
-                    Err(LookupInterrupt::Index(interrupt)) => Err(interrupt),
+                    Outcome::Found(lookup) => lookup,
                 };
-            for outcome in self.store.search_streams(subjects, look_up).await? {
-                match outcome {
-                    Outcome::Irrelevant => {}
-                    Outcome::MissingSeal(subject, sequence) => seal_reads.push(self.add_seal(*subject, sequence)),
-                    Outcome::Found { robot_index, mut lookup, retained_end, is_forked } => {
-                        if let Some(search) = lookup.search.as_mut().filter(|search| search.presence.is_none()) {
-                            if let Some(end) = retained_end {
-                                self.add_retained(&lookup.stream, search, end).await?;
-                            }
-                            if is_forked {
-                                self.add_fork(&lookup.stream, search).await?;
-                            }
-                            entry_count += search.needed.get_count() - search.skippable.sequences.get_count();
-                        }
-                        reply[robot_index].push(lookup);
-                    }
+                // Seals cannot stand for entries that the search did not see.
+                if !unreadable.is_empty() && lookup.search.as_ref().is_some_and(|search| search.is_absence) {
+                    repetitions.push(self.add_seal(subject.clone(), None));
+                    continue;
                 }
+                if let Some(search) = lookup.search.as_mut().filter(|search| search.presence.is_none()) {
+                    if subject.status.is_forked {
+                        self.add_fork(&lookup.stream, search).await?;
+                    }
+                    exclude_unreadable(search, &unreadable);
+                    entry_count += search.needed.get_count() - search.skippable.sequences.get_count();
+                }
+                reply[subject.robot_index].push(lookup);
             }
-            subjects = futures::stream::iter(seal_reads).buffered(MAX_CONCURRENT_SEAL_READS).try_collect().await?;
+            subjects = futures::stream::iter(repetitions).buffered(MAX_CONCURRENT_SEAL_READS).try_collect().await?;
         }
         check_entry_count(entry_count, scope)?;
         Ok(reply)
     }
 
     /// Returns `subject` with the seal at `sequence`, or with a need of entries if there is no such seal.
-    async fn add_seal(&self, mut subject: Subject, sequence: u64) -> Result<(StreamKey, Subject), ServiceError> {
-        match self.fetch_seal(subject.status.key, sequence).await? {
+    async fn add_seal(&self, mut subject: Subject, sequence: Option<u64>) -> Result<Subject, ServiceError> {
+        let seal = match sequence {
+            Some(sequence) => skip_unreadable(self.fetch_seal(subject.status.key, sequence).await)?.flatten(),
+            None => None,
+        };
+        match seal {
             Some(seal) => subject.fetched_seals.push(seal),
             None => subject.robot.need = Need::Window { accepts_seals: false },
         }
-        Ok((subject.status.key, subject))
+        Ok(subject)
     }
 
     /// Adds the records at which the stream forks. They show the fork before its finding has reached
     /// the registry, and keep later entries of different branches from being taken for one chain.
     async fn add_fork(&self, stream: &StreamKey, search: &mut StreamSearch) -> Result<(), ServiceError> {
-        if let Some(fork) = self.store.find_fork(stream).await? {
+        let fork = skip_unreadable(self.store.find_fork(stream).await.map_err(ServiceError::from))?;
+        search.is_fork_unreadable = fork.is_none();
+        if let Some(fork) = fork.flatten() {
             for record in [fork.held, fork.inserted] {
                 let SequenceRange { first, last } = record.get_summary().range.sequences;
                 search.needed.insert(SequenceRange::new(first, if record.is_tombstone() { first } else { last }));
@@ -153,40 +161,28 @@ impl Service {
         let held = status.ranges.iter().filter_map(|range| range.sequences.intersect(&sequences?));
         Ok(held.map(|range| range.get_count()).sum())
     }
+}
 
-    /// Adds the records before `end` that hold the latest retained entry of some type and source.
-    async fn add_retained(
-        &self,
-        stream: &StreamKey,
-        search: &mut StreamSearch,
-        mut end: u64,
-    ) -> Result<(), ServiceError> {
-        let (mut ranges, mut seen_types) = (Vec::new(), BTreeSet::new());
-        while end > 0 && ranges.len() <= MAX_RETAINED_RECORDS {
-            let known_types = seen_types.clone();
-            let has_new_type =
-                move |summary: &Summary| summary.retained_types.iter().any(|hash| !known_types.contains(hash));
-            let Some(block) = self.store.find_last_block(stream, SequenceRange::new(0, end - 1), has_new_type).await?
-            else {
-                break;
-            };
-            let sequences = SequenceRange::new(block.range.sequences.first, block.range.sequences.last.min(end - 1));
-            end = sequences.first;
-            for record in self.store.read_summaries(stream, sequences).await?.iter().rev() {
-                let seen_count = seen_types.len();
-                seen_types.extend(record.retained_types.iter().copied());
-                ranges.extend((seen_types.len() > seen_count).then_some(record.range.sequences));
-            }
-        }
-        search.last_omitted_retained = ranges.get(MAX_RETAINED_RECORDS).map(|range| range.last);
-        ranges.truncate(MAX_RETAINED_RECORDS);
-        let anchors = self.store.search_streams(vec![(*stream, ranges.clone())], |index, ranges| {
-            index.find_anchors(SequenceSet::from(ranges.clone()).get_ranges())
-        });
-        ranges.extend(anchors.await?.into_iter().flatten());
-        ranges.into_iter().for_each(|range| search.needed.insert(range));
-        Ok(())
+/// Returns `None` in place of a failure that concerns only the data that was read, so that other streams are still served.
+fn skip_unreadable<T>(result: Result<T, ServiceError>) -> Result<Option<T>, ServiceError> {
+    match result {
+        Err(ServiceError::Store(StoreError::Archive { .. } | StoreError::Corrupt { .. })) => Ok(None),
+        result => result.map(Some),
     }
+}
+
+/// Notes the `unreadable` parts of the archive in `search`, which did not see them.
+fn exclude_unreadable(search: &mut StreamSearch, unreadable: &[Summary]) {
+    for summary in unreadable {
+        search.needed.remove(summary.range.sequences);
+        search.unreadable.push((summary.range.sequences, !summary.retained_types.is_empty()));
+        search.skippable = SkippedEntries::default();
+    }
+}
+
+fn describe_stream(status: &StreamStatus, search: Option<StreamSearch>) -> StreamLookup {
+    let (stream, ranges) = (status.key, status.ranges.clone());
+    StreamLookup { stream, ranges, recent_heads: Vec::new(), head_received_at: None, search: search.map(Box::new) }
 }
 
 fn look_up_entries(
@@ -232,18 +228,17 @@ fn look_up_stream(
     context: &LookupContext,
     subject: &Subject,
 ) -> Result<Outcome, LookupInterrupt> {
-    let (Subject { robot_index, robot, status, .. }, LookupContext { scope, caches, attached_bytes }) =
-        (subject, context);
+    let (Subject { robot, status, .. }, LookupContext { scope, caches, attached_bytes }) = (subject, context);
     let found = match &robot.need {
         Need::Entries(chains) => {
             let need = chains.iter().find(|need| need.chain == status.key.chain);
-            need.map(|need| look_up_entries(index, status, need)).transpose()?.map(|search| (Some(search), None))
+            need.map(|need| look_up_entries(index, status, need)).transpose()?.map(Some)
         }
-        Need::Ranges => Some((None, None)),
-        _ if subject.is_delegated && is_settled(index, status, scope)? => Some((None, None)),
-        _ => look_up_window(index, scope, caches, subject)?.map(|(search, retained_end)| (Some(search), retained_end)),
+        Need::Ranges => Some(None),
+        _ if subject.is_delegated && is_settled(index, status, scope)? => Some(None),
+        _ => look_up_window(index, scope, caches, subject)?.map(Some),
     };
-    let Some((mut search, retained_end)) = found else {
+    let Some(mut search) = found else {
         return Ok(Outcome::Irrelevant);
     };
     if let Some(search) = search.as_mut().filter(|_| robot.lookup_node.is_some() && !subject.is_delegated)
@@ -262,14 +257,8 @@ fn look_up_stream(
     }
     let recent_heads = index.list_recent_heads(RECENT_HEAD_COUNT);
     let head = if recent_heads.is_empty() { None } else { find_head(index, status)? };
-    let lookup = StreamLookup {
-        stream: status.key,
-        ranges: status.ranges.clone(),
-        recent_heads,
-        head_received_at: head.map(|head| head.received_at),
-        search: search.map(Box::new),
-    };
-    Ok(Outcome::Found { robot_index: *robot_index, lookup, retained_end, is_forked: status.is_forked })
+    let head_received_at = head.map(|head| head.received_at);
+    Ok(Outcome::Found(StreamLookup { recent_heads, head_received_at, ..describe_stream(status, search) }))
 }
 
 fn find_head(index: &StreamIndex<'_>, status: &StreamStatus) -> Result<Option<BlockSummary>, SearchInterrupt> {
@@ -288,13 +277,13 @@ fn is_settled(index: &StreamIndex<'_>, status: &StreamStatus, scope: &Scope) -> 
         && index.find_last_block(SequenceRange::ALL, cbb_format::loss::is_declared)?.is_none())
 }
 
-/// Returns what `subject` needs of the window, unless it does not concern the result, and the `retained_end` of its [`Outcome`].
+/// Returns what `subject` needs of the window, unless it does not concern the result.
 fn look_up_window(
     index: &StreamIndex<'_>,
     scope: &Scope,
     caches: &[OverlapCache],
     Subject { robot: subject, status, fetched_seals, .. }: &Subject,
-) -> Result<Option<(StreamSearch, Option<u64>)>, LookupInterrupt> {
+) -> Result<Option<StreamSearch>, LookupInterrupt> {
     let concerns_result = |summary: &Summary| {
         summary.flags.intersects(SummaryFlags::UNMERGED)
             || (!summary.subjects.is_empty()
@@ -328,10 +317,11 @@ fn look_up_window(
         && status.key.class == StreamClass::Sealed
         && losses.is_empty()
         && !has_branches;
-    let needs_window = matches!(subject.need, Need::Window { .. });
+    let needs_window = matches!(subject.need, Need::Window { .. } | Need::OutOfService);
+    let placement = Window { from: subject.moved_at, to: subject.left_at };
     let (mut regions, run) = (scope.get_area().list_regions(), &summaries[narrowed.bracketed.clone()]);
     regions.iter_mut().zip(caches).for_each(|(region, cache)| region.set_cache(cache.clone()));
-    let poses = PoseSearch::new(index, status, &regions, subject.moved_at, if needs_window { run } else { &[] })?;
+    let poses = PoseSearch::new(index, status, &regions, placement, if needs_window { run } else { &[] })?;
     let planner = PresencePlanner {
         summaries: &summaries,
         narrowed: &narrowed,
@@ -350,7 +340,7 @@ fn look_up_window(
     if accepts_seals && let Some(proof) = PresenceProof::find(index, &planner, &subject.revocations, fetched_seals)? {
         let seals = proof.iter_seals().map(|seal| SequenceRange::new(seal.body.sequence, seal.body.sequence));
         let needed = run.iter().map(|summary| summary.range.sequences).chain(seals).collect();
-        return Ok(Some((StreamSearch { needed, is_absence: true, presence: Some(proof), ..search }, None)));
+        return Ok(Some(StreamSearch { needed, is_absence: true, presence: Some(proof), ..search }));
     }
     let is_proven_window = matches!(subject.need, Need::ProvenWindow);
     let is_read = !is_proven_window;
@@ -364,7 +354,6 @@ fn look_up_window(
         true => summaries.iter().map(|summary| summary.range.sequences).collect(),
         false => narrowest.to_sequence_set(),
     };
-    let needs_window = matches!(subject.need, Need::Window { .. } | Need::OutOfService);
     let mut undated = SequenceSet::default();
     if needs_window && needed.get_count() > scope.max_undated_entries {
         undated = list_undated_entries(&summaries, &narrowed, scope.window, &policy).intersect(&needed);
@@ -386,14 +375,24 @@ fn look_up_window(
         .for_each(|range| needed.insert(range));
     let has_loss = !losses.is_empty();
     losses.into_iter().for_each(|range| needed.insert(range));
-    crate::expiry::shrink_tombstones(&mut needed, &summaries);
+    if needs_window && subject.needs_genesis {
+        needed.insert(SequenceRange::new(0, 0));
+    }
+    let is_stored = |summary: &Summary| !summary.flags.intersects(SummaryFlags::EXPIRED);
+    if matches!(subject.need, Need::OutOfService) && !run.iter().copied().all(is_stored) {
+        // Only an entry shows that the robot went on recording, and retention keeps the last one of a chain.
+        let head = status.ranges.iter().map(|range| range.sequences.last).max().unwrap_or(0);
+        needed.insert(SequenceRange::new(head, head));
+    }
+    let tombstones = crate::expiry::shrink_tombstones(&mut needed, &summaries);
     let estimate_payload_bytes = |summary: &&Summary| {
         let sequences = summary.range.sequences;
         let needed_parts = needed.get_ranges().iter().filter_map(|range| range.intersect(&sequences));
         summary.payload_bytes / sequences.get_count() * needed_parts.map(|part| part.get_count()).sum::<u64>()
     };
     let payload_bytes = summaries.iter().map(estimate_payload_bytes).sum();
-    let search = StreamSearch {
+    let mut search = StreamSearch {
+        tombstones,
         payload_bytes,
         has_loss,
         has_subjects: summaries[narrowed.overlapping.clone()].iter().any(|summary| !summary.subjects.is_empty()),
@@ -403,8 +402,8 @@ fn look_up_window(
         skippable,
         ..search
     };
-    let has_retained = |summary: &Summary| !summary.retained_types.is_empty();
-    let needs_retained =
-        needs_window && start > 0 && index.find_last_block(SequenceRange::new(0, start - 1), has_retained)?.is_some();
-    Ok(Some((search, needs_retained.then_some(start))))
+    if needs_window {
+        add_retained(index, status, &mut search, start)?;
+    }
+    Ok(Some(search))
 }

@@ -50,6 +50,7 @@ mod proof_source;
 mod reconcile;
 mod render;
 mod response;
+mod retained_search;
 mod revocation;
 mod scan;
 mod seal_proofs;

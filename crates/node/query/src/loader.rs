@@ -36,8 +36,8 @@ const SHARED_JOB_ITEMS: usize = 256;
 
 /// Plans, each with what is already loaded of its robot.
 type Job = Vec<(RobotPlan, Option<DecodedRobot>)>;
-/// A robot, and whether a quorum served it.
-type LoadedRobot = (RobotId, DecodedRobot, bool);
+/// A robot, whether a quorum served it, and whether a record of it has expired payloads.
+type LoadedRobot = (RobotId, DecodedRobot, [bool; 2]);
 
 /// Single entries of any robots.
 #[derive(Default)]
@@ -64,6 +64,8 @@ pub(crate) struct Loader<'a> {
     pub(crate) handled_tokens: HandledTokens,
     pub(crate) streams: Streams,
     pub(crate) omissions: BTreeMap<RobotId, Omissions>,
+    /// The robots of which a record with expired payloads was read.
+    expired_robots: BTreeSet<RobotId>,
     /// The findings that this node has reported and the registry does not have yet.
     pending_findings: Vec<Finding>,
 }
@@ -102,6 +104,7 @@ impl<'a> Loader<'a> {
             handled_tokens: HandledTokens::default(),
             streams: Streams::default(),
             omissions: BTreeMap::new(),
+            expired_robots: BTreeSet::new(),
             target_statuses: Vec::new(),
             pending_findings,
         }
@@ -211,7 +214,8 @@ impl<'a> Loader<'a> {
     }
 
     fn add_robots(&mut self, robots: Vec<LoadedRobot>) {
-        for (id, robot, is_available) in robots {
+        for (id, robot, [is_available, has_expired_payloads]) in robots {
+            self.expired_robots.extend(has_expired_payloads.then_some(id));
             self.robots.insert(id, robot);
             if !is_available {
                 Arc::make_mut(&mut self.header).is_fork_absence_confirmed = false;
@@ -261,15 +265,26 @@ impl<'a> Loader<'a> {
             // A caller that needs no citations has closed the channel.
             let _ = citations.unbounded_send(fetched.citations);
             let mut evidence = self.create_evidence(&plan.robot);
-            let defects = [list_expiry_defects(fetched.expired, &self.header.selection), fetched.revoked].concat();
-            let has_new_defect = loaded.as_mut().is_some_and(|robot| robot.add_defects(defects.clone()));
+            let defects = [list_expiry_defects(fetched.tombstones), fetched.revoked].concat();
+            Omissions::from_unreadable(&fetched.unreadable).add_to_evidence(&mut evidence);
+            let has_new_defect =
+                loaded.as_mut().is_some_and(|robot| robot.add_defects([&defects[..], &fetched.unreadable].concat()));
             evidence.record.defects.extend(defects);
-            evidence.is_available = fetched.is_available;
+            evidence.is_available = fetched.is_confirmed;
+            let flags = [fetched.is_available, fetched.has_expired_payloads];
             fetched_segments.push(fetched.segments);
             if let Some(proof) = plan.presence {
                 proof.add_to(&mut evidence);
             }
-            inputs.push((plan.robot.id, evidence, (Vec::new(), Vec::new()), loaded, has_new_defect, plan.skipped));
+            inputs.push((
+                plan.robot.id,
+                evidence,
+                (Vec::new(), Vec::new()),
+                loaded,
+                has_new_defect,
+                plan.skipped,
+                flags,
+            ));
         }
         drop(citations);
         for ((_, evidence, (batches, undecoded), ..), segments) in inputs.iter_mut().zip(fetched_segments) {
@@ -280,15 +295,15 @@ impl<'a> Loader<'a> {
             }
         }
         let header = self.header.clone();
-        let link = move |(id, evidence, (mut batches, undecoded), loaded, has_new_defect, skipped): (
+        let link = move |(id, evidence, (mut batches, undecoded), loaded, has_new_defect, skipped, flags): (
             _,
             RobotEvidence,
             (Vec<_>, Vec<_>),
             Option<DecodedRobot>,
             bool,
             _,
+            _,
         )| {
-            let is_available = evidence.is_available;
             if !undecoded.is_empty() {
                 batches.push(SegmentBatch::decode(&header, &evidence.record, undecoded, DECODE_OPTIONS)?);
             }
@@ -297,7 +312,7 @@ impl<'a> Loader<'a> {
             if has_new_defect || !batches.is_empty() {
                 robot.add_batches(&header, batches)?;
             }
-            Ok::<_, EvidenceError>((id, robot, is_available))
+            Ok::<_, EvidenceError>((id, robot, flags))
         };
         let link_all = move || inputs.into_iter().map(link).collect::<Result<_, _>>();
         Ok(self.session.platform.run_blocking(WorkClass::Query, link_all).await?)
@@ -359,9 +374,38 @@ impl<'a> Loader<'a> {
         result
     }
 
+    /// States the expired payloads of the result, whose intervals must be final.
+    async fn note_expired_payloads(&mut self) -> Result<(), QueryError> {
+        self.update_robots(self.expired_robots.clone(), DecodedRobot::note_expired_payloads).await
+    }
+
+    /// Removes what the window's records hold of other sites than the caller's.
+    pub(crate) async fn trim_to_scope(&mut self) -> Result<(), QueryError> {
+        let sites = self.session.sites.clone();
+        let ids = self.robots.iter().filter(|(_, robot)| sites.excludes_any_entry(robot)).map(|(id, _)| *id).collect();
+        self.update_robots(ids, move |robot, header| robot.trim_to_scope(header, &sites)).await
+    }
+
+    /// Applies `update` to the loaded robots among `ids` on the query pool.
+    async fn update_robots(
+        &mut self,
+        ids: BTreeSet<RobotId>,
+        update: impl Fn(&mut DecodedRobot, &EvidenceHeader) -> Result<(), EvidenceError> + Send + 'static,
+    ) -> Result<(), QueryError> {
+        let (robots, header) =
+            (Vec::from_iter(ids.iter().filter_map(|id| self.robots.remove_entry(id))), self.header.clone());
+        if !robots.is_empty() {
+            let update = move |(id, mut robot)| update(&mut robot, &header).map(|()| (id, robot));
+            let job = move || robots.into_iter().map(update).collect::<Result<Vec<_>, _>>();
+            self.robots.extend(self.session.platform.run_blocking(WorkClass::Query, job).await?);
+        }
+        Ok(())
+    }
+
     /// Orders a copy of the entries that are loaded so far.
     pub(crate) async fn take_snapshot(&mut self) -> Result<Answer, QueryError> {
         self.load_cited_records().await?;
+        self.note_expired_payloads().await?;
         let (header, sites) = (Arc::unwrap_or_clone(self.header.clone()), self.session.sites.clone());
         Ok(self
             .inspect_robots(move |_, robots| sites.assemble(cbb_evidence::assemble, header, robots.to_vec()))
@@ -369,7 +413,8 @@ impl<'a> Loader<'a> {
     }
 
     /// Turns the loaded robots into an answer with `assemble`.
-    pub(crate) async fn finish(self, assemble: Assembler) -> Result<Answer, QueryError> {
+    pub(crate) async fn finish(mut self, assemble: Assembler) -> Result<Answer, QueryError> {
+        self.note_expired_payloads().await?;
         let (header, robots, sites) = (Arc::unwrap_or_clone(self.header), self.robots, self.session.sites.clone());
         let job = move || sites.assemble(assemble, header, robots.into_values().collect());
         let answer = self.session.platform.run_blocking(WorkClass::Query, job).await?;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cbb_causality::{Area, Circle, ClockPolicy, Window, ZoneMap};
 use cbb_evidence::SkippedEntries;
-use cbb_format::{ChainId, ChainRange, Hash, NameHash, NodeId, RobotId, SequenceSet, ShardId, StreamKey};
+use cbb_format::{
+    ChainId, ChainRange, Hash, NameHash, NodeId, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey,
+};
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -121,6 +123,10 @@ pub(crate) struct RobotNeed {
     pub(crate) enrolled_at: i64,
     /// When it last came from another site before the window, or `i64::MIN`.
     pub(crate) moved_at: i64,
+    /// When it first left for another site after the window, or `i64::MAX`.
+    pub(crate) left_at: i64,
+    /// Whether its chains can have been registered out of order, which their genesis entries show.
+    pub(crate) needs_genesis: bool,
     pub(crate) need: Need,
     pub(crate) revocations: Revocations,
     /// The replica that attaches records. Every other one leaves a window to it, unless it expects to hold more of that.
@@ -161,6 +167,14 @@ pub(crate) struct StreamSearch {
     pub(crate) undated: SequenceSet,
     /// The last entry of the records that were left out of `needed` for the limit on retained entries.
     pub(crate) last_omitted_retained: Option<u64>,
+    /// The start of the last hole, or record with an overflow, between a retained entry and the window.
+    pub(crate) last_discontinuity: Option<u64>,
+    /// The archived ranges that the search needed and could not read, and whether each has retained entries.
+    pub(crate) unreadable: Vec<(SequenceRange, bool)>,
+    /// Whether the stream has a fork whose records could not be read.
+    pub(crate) is_fork_unreadable: bool,
+    /// The entries of `needed` that each stand for a tombstone, which another replica need not have yet.
+    pub(crate) tombstones: SequenceSet,
     /// The part of `needed` that an answer can do without, because of [`Scope::types`].
     pub(crate) skippable: SkippedEntries,
     /// The uncompressed size of the payloads of `needed`, as far as the index tells.
@@ -231,4 +245,14 @@ impl Rpc for ReadRecords {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::QueryData;
     /// The sequence at which the next page starts.
     type Response = Result<Option<u64>, String>;
+}
+
+/// Asks for the sequences of each archived extent that a [`ReadRecords`] would access.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListExtents(pub(crate) ReadRecords);
+
+impl Rpc for ListExtents {
+    const METHOD: &'static str = "query.list_extents";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Result<Vec<SequenceRange>, String>;
 }

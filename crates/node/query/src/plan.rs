@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cbb_control_state::{ControlState, ReplicaSet, Robot};
 use cbb_evidence::{DefectRecord, FindingRecord, Reason, RobotEvidence, SkippedEntries};
-use cbb_format::{ChainId, FindingKind, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary};
+use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary};
 
 use crate::context_budget::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
 use crate::presence_proof::PresenceProof;
@@ -32,21 +32,42 @@ pub(crate) struct RobotPlan {
     pub(crate) skipped: Vec<(ChainId, SkippedEntries)>,
 }
 
-/// What the index lookups of one robot left out because of a limit.
+/// What the index lookups of one robot left out, because of a limit or because it is missing.
 #[derive(Clone, Default)]
 pub(crate) struct Omissions {
     /// The entries that can be in the window, and are too many to read.
     undated: Vec<DefectRecord>,
     /// For each chain, the entry up to which retained entries are not read.
     last_retained: BTreeMap<ChainId, u64>,
+    /// As [`StreamSearch::last_discontinuity`](crate::messages::StreamSearch::last_discontinuity), for each chain.
+    discontinuities: BTreeMap<ChainId, u64>,
+    /// The entries that the archive did not serve, and whether each range has retained ones.
+    unreadable: Vec<(DefectRecord, bool)>,
 }
 
 impl Omissions {
     pub(crate) fn is_empty(&self) -> bool {
-        self.undated.is_empty() && self.last_retained.is_empty()
+        self.undated.is_empty()
+            && self.last_retained.is_empty()
+            && self.discontinuities.is_empty()
+            && !self.has_unreadable()
     }
 
-    fn add_lookup(&mut self, chain: ChainId, views: &StreamViews) {
+    /// Returns whether the archive failed to serve a part of the index.
+    pub(crate) fn has_unreadable(&self) -> bool {
+        !self.unreadable.is_empty()
+    }
+
+    fn add_lookup(&mut self, StreamKey { chain, class, .. }: StreamKey, views: &StreamViews) {
+        for (range, has_retained) in views.list_unreadable() {
+            let unreadable = (describe_unreadable(chain, range), has_retained);
+            if !self.unreadable.contains(&unreadable) {
+                self.unreadable.push(unreadable);
+            }
+        }
+        // A hole of one replica is none if the other has its entries. The holes of another class are sealed entries.
+        let discontinuity = views.iter_searches().map(|view| view.last_discontinuity).min().flatten();
+        self.discontinuities.extend(discontinuity.filter(|_| class == StreamClass::Sealed).map(|it| (chain, it)));
         let undated: SequenceSet = views.iter_searches().flat_map(|view| view.undated.get_ranges()).copied().collect();
         self.undated.extend(undated.get_ranges().iter().map(|range| DefectRecord {
             chain,
@@ -61,22 +82,51 @@ impl Omissions {
     /// States the omissions in `evidence`, so that every answer and bundle has them.
     pub(crate) fn add_to_evidence(&self, evidence: &mut RobotEvidence) {
         evidence.record.defects.extend(&self.undated);
-        evidence.findings.extend(self.last_retained.iter().map(|(&chain, &sequence)| FindingRecord {
-            id: None,
-            kind: FindingKind::RetainedLimit,
-            robot: evidence.record.name.clone(),
-            chain: Some(chain),
-            sequence: Some(0),
-            last_sequence: Some(sequence),
-            other_robot: None,
-            blames_robot: false,
-            detail: format!(
+        evidence.record.defects.extend(self.unreadable.iter().map(|(defect, _)| defect));
+        let mut add_finding = |kind, chain, first, last, detail| {
+            evidence.findings.push(FindingRecord {
+                id: None,
+                kind,
+                robot: evidence.record.name.clone(),
+                chain: Some(chain),
+                sequence: Some(first),
+                last_sequence: Some(last),
+                other_robot: None,
+                blames_robot: false,
+                detail,
+                reported_at: None,
+            });
+        };
+        for (&chain, &sequence) in &self.last_retained {
+            let detail = format!(
                 "the robot has too many types and sources of retained entries: up to sequence={sequence}, \
                  some that are in force are omitted, and a listed one may have been replaced"
-            ),
-            reported_at: None,
-        }));
+            );
+            add_finding(FindingKind::RetainedLimit, chain, 0, sequence, detail);
+        }
+        for (defect, _) in self.unreadable.iter().filter(|(_, has_retained)| *has_retained) {
+            let &DefectRecord { chain, first_sequence: first, last_sequence: last, .. } = defect;
+            let detail = format!(
+                "sequences {first} to {last} could not be read: any retained entries among them are omitted, \
+                 and an earlier listed one may have been replaced"
+            );
+            add_finding(FindingKind::RetainedLimit, chain, first, last, detail);
+        }
+        for (&chain, &sequence) in &self.discontinuities {
+            let detail = format!("retained entries before sequence={sequence} may have been replaced");
+            add_finding(FindingKind::RetainedUnconfirmed, chain, 0, sequence, detail);
+        }
     }
+
+    /// Returns the omission of the `unreadable` records, which can have retained entries.
+    pub(crate) fn from_unreadable(unreadable: &[DefectRecord]) -> Self {
+        Self { unreadable: unreadable.iter().map(|&defect| (defect, true)).collect(), ..Self::default() }
+    }
+}
+
+/// Returns the defect of `range`, which no replica could read.
+pub(crate) fn describe_unreadable(chain: ChainId, range: SequenceRange) -> DefectRecord {
+    DefectRecord { chain, reason: Reason::ReplicasUnavailable, first_sequence: range.first, last_sequence: range.last }
 }
 
 impl RobotPlan {
@@ -107,7 +157,9 @@ impl RobotPlan {
         let mut plan = Self::new(robot, is_available);
         for (stream, views) in streams {
             let portions = views.split(&views.get_needed_sequences(), replica_sets);
-            plan.portions.extend(portions.into_iter().map(|portion| (*stream, portion)));
+            plan.is_available &= !views.iter_searches().map(|it| it.is_fork_unreadable).min().unwrap_or(false);
+            plan.portions
+                .extend(portions.into_iter().chain(views.list_tombstone_portions()).map(|portion| (*stream, portion)));
             let attached = views.iter_searches().filter(|_| views.is_same_branch).map(|search| &search.records);
             plan.records.extend(attached.flat_map(|bytes| StoredRecord::parse_all(bytes).unwrap_or_default()));
             // An unsealed copy of a skipped entry would be taken for another entry.
@@ -116,7 +168,7 @@ impl RobotPlan {
             plan.skipped.extend(skippable.map(|skipped| (stream.chain, skipped)));
             plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
             plan.spans_window |= views.spans_window();
-            plan.omissions.add_lookup(stream.chain, views);
+            plan.omissions.add_lookup(*stream, views);
             plan.has_subjects |= views.iter_searches().any(|search| search.has_subjects);
             plan.payload_bytes += views.iter_searches().map(|search| search.payload_bytes).max().unwrap_or(0);
         }
@@ -128,6 +180,8 @@ impl RobotPlan {
         self.portions.extend(later.portions);
         self.omissions.undated.extend(later.omissions.undated);
         self.omissions.last_retained.extend(later.omissions.last_retained);
+        self.omissions.discontinuities.extend(later.omissions.discontinuities);
+        self.omissions.unreadable.extend(later.omissions.unreadable);
         self.is_available &= later.is_available;
         self.payload_bytes += later.payload_bytes;
     }

@@ -33,6 +33,9 @@ fn create_lookup(scope: &Scope, needs: &[(Arc<Robot>, Need)]) -> IndexLookup {
         RobotNeed {
             robot: robot.id,
             enrolled_at: robot.enrolled_at,
+            left_at: moves.clone().find(|&time| time >= scope.window.to).unwrap_or(i64::MAX),
+            // An enrolment registers the first chain.
+            needs_genesis: robot.chains.len() > 2,
             moved_at: moves.rfind(|&time| time <= scope.window.from).unwrap_or(i64::MIN),
             need: need.clone(),
             revocations: Revocations::new(robot),

@@ -2,16 +2,9 @@
 
 use std::ops::Range;
 
-use cbb_causality::{PoseNeighbours, Region};
-use cbb_format::{BoundingBox, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, Summary, SummaryFlags};
+use cbb_causality::{MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES, PoseNeighbours, Region, Window};
+use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
 use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex, StreamStatus};
-
-/// The most entries that are read to show that a pose before the run is the last one.
-const MAX_LINKING_ENTRIES: u64 = 4096;
-/// The most entries that are read to show that a robot had no earlier location, or a bridge no other vehicle.
-const MAX_HISTORY_ENTRIES: u64 = 1024;
-/// A next pose that is later than this is read only if the line to it can select the robot.
-const NEXT_POSE_HORIZON_NS: u64 = 30 * NANOSECONDS_PER_SECOND as u64;
 
 /// The poses around the blocks that span a window.
 pub(crate) struct PoseSearch<'a> {
@@ -19,8 +12,10 @@ pub(crate) struct PoseSearch<'a> {
     status: &'a StreamStatus,
     /// Empty for a selection without an area, which needs only the last pose.
     regions: &'a [Region<'a>],
-    /// When the robot came from another site, whose coordinates its earlier poses have.
-    moved_at: i64,
+    /// When the robot was in the site. Its other poses have the coordinates of another.
+    placement: Window,
+    /// Whether an overflow or a tombstone lies between `previous_pose` and the blocks.
+    has_discontinuity: bool,
     /// The entries of those blocks; `None` if there is nothing to search.
     span: Option<SequenceRange>,
     previous_pose: Option<BlockSummary>,
@@ -35,7 +30,7 @@ impl<'a> PoseSearch<'a> {
         index: &'a StreamIndex<'a>,
         status: &'a StreamStatus,
         regions: &'a [Region<'a>],
-        moved_at: i64,
+        placement: Window,
         run: &[&Summary],
     ) -> Result<Self, SearchInterrupt> {
         let ranges = run.iter().map(|summary| summary.range.sequences);
@@ -44,7 +39,8 @@ impl<'a> PoseSearch<'a> {
             index,
             status,
             regions,
-            moved_at,
+            placement,
+            has_discontinuity: false,
             span,
             previous_pose: None,
             next_pose: None,
@@ -56,11 +52,20 @@ impl<'a> PoseSearch<'a> {
             if !regions.is_empty() {
                 search.previous_subject =
                     index.find_last_block(earlier, |it| search.has_subject(it))?.filter(is_stored);
+                let first = search.previous_pose.as_ref().map(|block| block.range.sequences.first);
+                if let Some(first) = first.filter(|first| last - first <= MAX_LINKING_ENTRIES) {
+                    let flags = SummaryFlags(SummaryFlags::OVERFLOW.0 | SummaryFlags::EXPIRED.0);
+                    let block =
+                        index.find_last_block(SequenceRange::new(first, last), |it| it.flags.intersects(flags))?;
+                    search.has_discontinuity = block.is_some();
+                }
             }
         }
         if let Some(span) = span.filter(|_| !regions.is_empty()) {
             let later = SequenceRange::new(span.last + 1, SequenceRange::ALL.last);
-            search.next_pose = index.find_first_block(later, |it| search.has_pose(it))?.filter(is_stored);
+            search.next_pose = index
+                .find_first_block(later, |it| search.has_pose(it))?
+                .filter(|it| is_stored(it) && !search.has_left(it));
         }
         Ok(search)
     }
@@ -68,7 +73,7 @@ impl<'a> PoseSearch<'a> {
     pub(crate) fn describe_neighbours(&self) -> PoseNeighbours<'_> {
         let previous = self.previous_pose.as_deref();
         let is_linked = |(it, span): (&Summary, SequenceRange)| {
-            self.can_link(it.range.sequences.first, span.first, MAX_LINKING_ENTRIES)
+            !self.has_discontinuity && self.can_link(it.range.sequences, span.first, MAX_LINKING_ENTRIES)
         };
         PoseNeighbours {
             previous,
@@ -108,8 +113,7 @@ impl<'a> PoseSearch<'a> {
             let later = parts[bracketed.end..].iter().take_while(is_in_span).map(|&it| it.clone());
             next = later.chain(self.next_pose.iter().flat_map(split)).find(|it| it.bounds.is_some());
         }
-        let last_bounds = run.iter().rev().copied().chain(&previous).find_map(|it| it.bounds);
-        let next = next.filter(|next| self.is_next_needed(last_bounds, last, next));
+        let next = next.filter(|next| !self.has_left(next));
 
         let records = [(&previous, first.first.boot), (&subject, first.first.boot), (&next, last.last.boot)];
         let records = records.into_iter().filter_map(|(record, boot)| Some((record.as_ref()?, boot)));
@@ -117,41 +121,43 @@ impl<'a> PoseSearch<'a> {
         let can_be_bridge = subject.is_some() || run.iter().any(|it| !it.subjects.is_empty());
         let zone_sets = || run.chunk_by(|left, right| left.zones == right.zones);
         let needs_poses = self.regions.iter().any(|region| zone_sets().any(|it| region.needs_poses(it[0])));
-        let needs_history = !self.regions.is_empty() && (can_be_bridge || (needs_poses && previous.is_none()));
+        let needs_history = !self.regions.is_empty()
+            && self.placement.from == i64::MIN
+            && (can_be_bridge || (needs_poses && previous.is_none()));
         let starts = [
-            needs_history.then_some((0, MAX_HISTORY_ENTRIES)),
-            previous.as_ref().filter(|_| needs_poses).map(|it| (it.range.sequences.first, MAX_LINKING_ENTRIES)),
+            needs_history.then_some((SequenceRange::new(0, 0), MAX_HISTORY_ENTRIES)),
+            previous.as_ref().filter(|_| needs_poses).map(|it| (it.range.sequences, MAX_LINKING_ENTRIES)),
         ];
         let end = first.range.sequences.first;
         let links = starts.into_iter().flatten().filter(|&(start, limit)| self.can_link(start, end, limit));
-        let links = links.map(|(start, _)| SequenceRange::new(start, end));
+        let links = links.map(|(start, _)| SequenceRange::new(start.first, end));
         (
             records.map(|(it, _)| it.range.sequences).chain(links).collect(),
             undated.map(|(it, _)| it.range.sequences).collect(),
         )
     }
 
-    /// `bounds` are those of the last poses up to `last`, which ends the run.
-    fn is_next_needed(&self, bounds: Option<BoundingBox>, last: &Summary, next: &Summary) -> bool {
-        // `bounds` can meet a region through an earlier pose, which does not select the robot.
-        let adds_line =
-            |region: &Region<'_>| bounds.is_some() && region.meets_path(bounds.into_iter().chain(next.bounds));
-        let elapsed = next.first.monotonic_time.saturating_sub(last.last.monotonic_time);
-        (next.first.boot == last.last.boot && elapsed <= NEXT_POSE_HORIZON_NS) || self.regions.iter().any(adds_line)
+    /// Returns whether the robot's own estimate dates all of the record or block `summary` after its departure.
+    fn has_left(&self, summary: &Summary) -> bool {
+        let duration = summary.last.monotonic_time.saturating_sub(summary.first.monotonic_time);
+        let start = summary.time_estimate.map(|it| it.earliest.saturating_sub_unsigned(duration.saturating_mul(2)));
+        summary.first.boot == summary.last.boot && start.is_some_and(|start| start > self.placement.to)
     }
 
     fn has_pose(&self, summary: &Summary) -> bool {
-        summary.bounds.is_some() && summary.received_at >= self.moved_at
+        summary.bounds.is_some() && summary.received_at >= self.placement.from
     }
 
     fn has_subject(&self, summary: &Summary) -> bool {
-        !summary.subjects.is_empty() && summary.received_at >= self.moved_at
+        !summary.subjects.is_empty() && summary.received_at >= self.placement.from
     }
 
-    /// Returns whether the replica holds every entry from `first` to `last`, and those are within `limit`.
-    fn can_link(&self, first: u64, last: u64, limit: u64) -> bool {
-        let is_enclosing = |held: SequenceRange| held.contains(first) && held.contains(last);
-        first < last && last - first <= limit && self.status.ranges.iter().any(|range| is_enclosing(range.sequences))
+    /// Returns whether the replica holds every entry from `start` to `last`, which is within `limit` of some entry of `start`.
+    fn can_link(&self, start: SequenceRange, last: u64, limit: u64) -> bool {
+        let is_enclosing = |held: SequenceRange| held.contains(start.first) && held.contains(last);
+        start.first < last
+            && last.saturating_sub(start.last) <= limit
+            && self.status.ranges.iter().any(|range| is_enclosing(range.sequences))
     }
 }
 

@@ -39,7 +39,11 @@ impl Session {
     }
 
     pub(crate) fn find_robot(&self, name: &str) -> Result<&Arc<Robot>, QueryError> {
-        let robot = self.state.robots.get_by_name(name);
+        // An error must not tell a caller whether another site has a robot of this name.
+        let robot = self.state.robots.get_by_name(name).filter(|robot| {
+            let mut sites = robot.site_history.iter().filter_map(|it| self.state.sites.get(it.site));
+            sites.any(|site| self.sites.contains(&site.name))
+        });
         robot.ok_or_else(|| QueryError::NotFound(format!("unknown robot {name:?}; `cbb robot list` shows the robots")))
     }
 

@@ -57,9 +57,11 @@ fn get_head(lookup: &StreamLookup) -> u64 {
     lookup.ranges.iter().map(|range| range.sequences.last).max().unwrap_or(0)
 }
 
-/// Returns whether the search of `lookup` would have needed the entries after its head.
+/// Returns whether the search of `lookup` would have needed the entries after its head. The search follows the reading
+/// of the ranges, so it can have seen later entries.
 fn needs_tail(lookup: &StreamLookup) -> bool {
-    lookup.search.as_ref().is_some_and(|search| !search.spans_window && search.needed.contains(get_head(lookup)))
+    let tail = SequenceRange::new(get_head(lookup), SequenceRange::ALL.last);
+    lookup.search.as_ref().is_some_and(|search| !search.spans_window && search.needed.overlaps(tail))
 }
 
 impl StreamViews {
@@ -119,7 +121,10 @@ impl StreamViews {
             if !needs_tail(searched) || (search.accepts_tail && get_head(other) <= head + MAX_TAIL_ENTRIES) {
                 unseen.remove(tail);
             }
-            self.is_same_branch && unseen.subtract(&get_held_sequences(searched)).is_empty()
+            self.is_same_branch
+                && search.unreadable.is_empty()
+                && !search.is_fork_unreadable
+                && unseen.subtract(&get_held_sequences(searched)).is_empty()
         };
         self.iter_lookups().filter(|view| view.search.is_none()).all(|other| {
             self.iter_lookups().any(|view| view.search.as_ref().is_some_and(|search| includes(view, search, other)))
@@ -135,6 +140,27 @@ impl StreamViews {
         }
         self.in_flight.into_iter().for_each(|range| needed.remove(range));
         needed
+    }
+
+    /// Returns the [`StreamSearch::unreadable`] ranges of the replicas, unless one of them could read all that it needed.
+    pub(crate) fn list_unreadable(&self) -> Vec<(SequenceRange, bool)> {
+        if self.iter_searches().any(|search| search.unreadable.is_empty()) {
+            return Vec::new();
+        }
+        self.iter_searches().flat_map(|search| search.unreadable.iter().copied()).collect()
+    }
+
+    /// Returns the reads of the tombstones, each from the replicas whose searches found it.
+    pub(crate) fn list_tombstone_portions(&self) -> Vec<Portion> {
+        let mut portions: Vec<Portion> = Vec::new();
+        let searches = self.views.iter().filter_map(|(node, view)| Some((*node, &view.search.as_ref()?.tombstones)));
+        for (node, sequences) in searches.filter(|(_, sequences)| !sequences.is_empty()) {
+            match portions.iter_mut().find(|portion| portion.sequences == *sequences) {
+                Some(portion) => portion.holders.push(node),
+                None => portions.push(Portion { sequences: sequences.clone(), holders: vec![node], is_saved: true }),
+            }
+        }
+        portions
     }
 
     /// Returns the entries that every replica of the quorum holds, if they are on one branch.
@@ -279,6 +305,21 @@ mod tests {
         let mut other_branch = create_lookup(60);
         other_branch.ranges[0].last_hash = Default::default();
         assert_eq!(combine_lookups([other_branch, create_lookup(70)]).compare_branches().len(), 1);
+    }
+
+    #[test]
+    fn search_that_saw_entries_past_its_ranges_needs_the_other_replica() {
+        let mut lagging = create_lookup(30);
+        lagging.search.as_mut().unwrap().needed = SequenceSet::from_iter([SequenceRange::new(31, 40)]);
+        assert!(!combine_lookups([lagging, StreamLookup { search: None, ..create_lookup(70) }]).is_searched());
+    }
+
+    #[test]
+    fn tombstone_is_read_from_a_replica_that_has_it() {
+        let mut expired = create_lookup(70);
+        expired.search.as_mut().unwrap().tombstones.insert(SequenceRange::new(10, 10));
+        let portions = combine_lookups([create_lookup(70), expired]).list_tombstone_portions();
+        assert_eq!(Vec::from_iter(portions.into_iter().map(|portion| portion.holders)), [[NodeId(2)]]);
     }
 
     #[test]

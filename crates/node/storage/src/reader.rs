@@ -45,6 +45,22 @@ impl Reader {
         T: Send + 'static,
         F: Fn(&mut Search<'_>) -> Result<T, Interrupt> + Send + Sync + 'static,
     {
+        Ok(self.search_readable(stream, None, operation).await?.0)
+    }
+
+    /// Like [`Reader::search`]. With a `deadline`, it skips each cold page that cannot be fetched by then, and also
+    /// returns the summaries of those.
+    pub async fn search_readable<T, F>(
+        &self,
+        stream: &StreamKey,
+        deadline: Option<tokio::time::Instant>,
+        operation: F,
+    ) -> Result<(T, Vec<cbb_format::Summary>), StoreError>
+    where
+        T: Send + 'static,
+        F: Fn(&mut Search<'_>) -> Result<T, Interrupt> + Send + Sync + 'static,
+    {
+        let mut unreadable = Vec::new();
         let (operation, mut pinned_pages) = (Arc::new(operation), Arc::new(PinnedPages::new()));
         let mut attempt_count = 0;
         while attempt_count < MAX_ATTEMPTS {
@@ -56,38 +72,55 @@ impl Reader {
                 search.pinned_pages = Some(&pages);
                 operation(&mut search)
             };
-            let result = match run(&self.disk, false) {
-                Err(Interrupt::WouldBlock) => self.disk.run_read(move |disk| run(disk, true)).await,
-                result => result,
+            let result = match deadline.is_none().then(|| run(&self.disk, false)) {
+                None | Some(Err(Interrupt::WouldBlock)) => self.disk.run_read(move |disk| run(disk, true)).await,
+                Some(result) => result,
             };
             match result {
-                Ok(result) => return Ok(result),
+                Ok(result) => return Ok((result, unreadable)),
                 Err(Interrupt::WouldBlock) => unreachable!("the search was allowed to block"),
                 Err(Interrupt::Unreadable(id, error)) => {
                     self.tables.repair_index(id, rebuild_count, error.into_reason()?).await?;
                     attempt_count += 1;
                 }
                 Err(Interrupt::MissingPages(parents)) => {
-                    let pages = join_all(parents.iter().map(|parent| self.cold.fetch_page(parent)));
-                    for (parent, page) in parents.iter().zip(pages.await) {
+                    let pages = join_all(parents.iter().map(|parent| self.fetch_cold_page(parent, deadline))).await;
+                    attempt_count += usize::from(pages.iter().any(|page| matches!(page, Ok(None))));
+                    for (parent, page) in parents.iter().zip(pages) {
                         match page {
-                            Ok(page) => {
+                            Ok(Some(page)) => {
                                 self.disk.cache_page((rebuild_count, parent.location), page.clone());
                                 Arc::make_mut(&mut pinned_pages).insert(parent.location, page);
                             }
-                            Err(error) => match self.handle_cold_failure(parent, error).await? {
-                                Some(report) => return Err(report.into()),
-                                None => {
-                                    attempt_count += 1;
-                                    break;
-                                }
-                            },
+                            Ok(None) => {}
+                            Err(StoreError::Archive { .. } | StoreError::Corrupt { .. }) if deadline.is_some() => {
+                                unreadable.push(parent.summary.clone());
+                                Arc::make_mut(&mut pinned_pages).insert(parent.location, Arc::default());
+                            }
+                            Err(error) => return Err(error),
                         }
                     }
                 }
             }
         }
         Err(describe_exhausted_attempts(stream))
+    }
+
+    /// Returns the children of `parent`, or nothing if the search should start again.
+    async fn fetch_cold_page(
+        &self,
+        parent: &Entry,
+        deadline: Option<tokio::time::Instant>,
+    ) -> Result<Option<crate::index::Page>, StoreError> {
+        let fetch = async {
+            match self.cold.fetch_page(parent).await {
+                Ok(page) => Ok(Some(page)),
+                Err(error) => self.handle_cold_failure(parent, error).await?.map_or(Ok(None), |it| Err(it.into())),
+            }
+        };
+        let Some(deadline) = deadline else { return fetch.await };
+        let result = tokio::time::timeout_at(deadline, fetch).await;
+        result.unwrap_or_else(|_| Err(StoreError::Archive { reason: "an index page missed its deadline".into() }))
     }
 
     /// Like [`Reader::search`], for callers that it calls itself.

@@ -136,6 +136,37 @@ impl Store {
         A: Send + Sync + 'static,
         T: Send + 'static,
     {
+        let results = self.search_readable_streams(requests, None, operation).await?;
+        Ok(results.into_iter().map(|(result, _)| result).collect())
+    }
+
+    /// Returns the sequences of each archived extent of `stream` that overlaps `sequences`, without accessing the archive.
+    pub async fn list_archived_ranges(
+        &self,
+        stream: &StreamKey,
+        sequences: SequenceSet,
+    ) -> Result<Vec<SequenceRange>, StoreError> {
+        let list = move |search: &mut Search<'_>| {
+            search.reads_extents = false;
+            let mut nodes = search.collect(SequenceRange::ALL, |node| sequences.overlaps(node.get_sequences()))?;
+            nodes.retain(|node| node.get_entry().is_some_and(|entry| entry.object.is_some()));
+            Ok(nodes.iter().map(Node::get_sequences).collect())
+        };
+        self.reader.search(stream, list).await
+    }
+
+    /// Like [`Store::search_streams`]. With a `deadline`, `operation` does not see the parts of the archive that cannot
+    /// be read by then. Each result comes with the summaries of those that it needed.
+    pub async fn search_readable_streams<A, T>(
+        &self,
+        requests: Vec<(StreamKey, A)>,
+        deadline: Option<tokio::time::Instant>,
+        operation: impl Fn(&StreamIndex<'_>, &A) -> Result<T, SearchInterrupt> + Send + Sync + 'static,
+    ) -> Result<Vec<(T, Vec<Summary>)>, StoreError>
+    where
+        A: Send + Sync + 'static,
+        T: Send + 'static,
+    {
         let streams: Arc<[StreamKey]> = requests.iter().map(|(stream, _)| *stream).collect();
         let search_stream = Arc::new(move |search: &Search<'_>, index: usize| {
             operation(&StreamIndex(search), &requests[index].1).map_err(|interrupt| interrupt.0)
@@ -147,19 +178,20 @@ impl Store {
             self.reader.disk.run_read(move |disk| {
                 let search_once = |index: usize| {
                     let snapshot = tables.streams.take_snapshot(&streams[index]);
-                    search_stream(&Search::new(disk, &snapshot, true), index).ok()
+                    search_stream(&Search::new(disk, &snapshot, true), index).ok().map(|result| (result, Vec::new()))
                 };
                 (start..streams.len().min(start + job_length)).map(search_once).collect::<Vec<_>>()
             })
         };
         let jobs = stream::iter((0..streams.len()).step_by(job_length)).map(start_job);
-        let mut results: Vec<Option<T>> = jobs.buffered(MAX_CONCURRENT_JOBS).concat().await;
+        let mut results: Vec<Option<_>> = jobs.buffered(MAX_CONCURRENT_JOBS).concat().await;
 
         let interrupted: Vec<usize> = (0..results.len()).filter(|&index| results[index].is_none()).collect();
         let retry = |index: usize| {
             let (stream, search_stream) = (streams[index], search_stream.clone());
             async move {
-                let result = self.reader.search(&stream, move |search| search_stream(search, index)).await;
+                let result =
+                    self.reader.search_readable(&stream, deadline, move |search| search_stream(search, index)).await;
                 result.map(|value| (index, value))
             }
         };

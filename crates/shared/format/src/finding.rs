@@ -42,6 +42,8 @@ pub enum FindingKind {
     WitnessRefusal,
     /// An answer omits older retained entries of a robot. It is never recorded.
     RetainedLimit,
+    /// An answer lists retained entries that can have been replaced unseen. It is never recorded.
+    RetainedUnconfirmed,
 }
 
 /// A report of a defect, with the bytes that show it.

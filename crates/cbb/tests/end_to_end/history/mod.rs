@@ -11,6 +11,7 @@ mod restore;
 mod retention;
 mod seaweed;
 mod tiers;
+mod unreadable;
 mod unreadable_answers;
 
 use std::path::{Path, PathBuf};

@@ -3,6 +3,7 @@
 mod allocator;
 mod coverage;
 mod diff;
+mod discontinuities;
 mod explain;
 mod explain_gaps;
 mod late_fork;

@@ -92,7 +92,7 @@ async fn searches_and_counts_in_every_permitted_site() {
     assert!(cluster.run("search --type stop").await.assert_success().stdout.contains("site depot, cites cart:"));
     for (arguments, expected_message) in [
         ("--zone nowhere", "unknown zone"),
-        ("--robot lift --config local.toml", "never been in"),
+        ("--robot lift --config local.toml", "unknown robot"),
         ("--near 1,2,3", "near needs a site"),
         ("--count --timeout 0", "timeout"),
     ] {

@@ -5,8 +5,13 @@ use rand::Rng;
 
 use crate::check_seeds;
 
-const AVAILABLE: ChainStatus =
-    ChainStatus { started_at: i64::MIN, superseded_at: None, is_available: true, defects: Vec::new() };
+const AVAILABLE: ChainStatus = ChainStatus {
+    expired_payloads: Vec::new(),
+    started_at: i64::MIN,
+    superseded_at: None,
+    is_available: true,
+    defects: Vec::new(),
+};
 
 fn create_time(time: i64, error: i64) -> EntryTime {
     EntryTime {

@@ -102,7 +102,9 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
     let RobotDocument { record, is_available, findings, presence, presence_seals, reference_seal, is_continuous } =
         robot;
     let presence = match (header.version, presence, presence_seals, reference_seal, is_continuous) {
-        (BundleVersion::V2, presence, None, None, None) if header.attested_holes.is_empty() => presence,
+        (BundleVersion::V2 | BundleVersion::V3, presence, None, None, None) if header.attested_holes.is_empty() => {
+            presence
+        }
         (BundleVersion::V1, None, Some(seals), Some(reference), Some(is_continuous)) => {
             let (references, holes) =
                 (Vec::from_iter(reference), Vec::from_iter((!is_continuous).then_some(Hole::ALL)));

@@ -177,7 +177,7 @@ impl Report {
             "Incomplete robots whose stored entries are not in the bundle, because the recorder states that those are elsewhere",
             match answer.header.version {
                 BundleVersion::V1 => answer.header.attested_holes.len(),
-                BundleVersion::V2 => {
+                BundleVersion::V2 | BundleVersion::V3 => {
                     answer.robots.iter().flat_map(|it| &it.presence).filter(|it| !it.holes.is_empty()).count()
                 }
             },
@@ -243,8 +243,10 @@ impl Report {
         let (selected, omitted): (Vec<_>, Vec<_>) = summary.unlocated.iter().partition(is_selected);
         let text = "Robots that are selected only because their location is unknown";
         add_count(&mut self.missing, "unlocated", text, selected.len());
-        let text =
-            "Robots that this version 1 bundle leaves out, without proof that they were outside the selected area";
+        let version = u8::from(bundle.answer.header.version);
+        let text = &format!(
+            "Robots that this version {version} bundle leaves out, without proof that they were outside the selected area"
+        );
         add_count(&mut self.missing, "absence_unproven", text, omitted.len());
 
         let attested = &mut self.attested;

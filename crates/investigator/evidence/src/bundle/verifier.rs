@@ -92,10 +92,7 @@ pub fn verify_bundle(
     let BundleContents { evidence, log_proofs, manifest, signer } = read_bundle(&file, trust_root, executor)?;
     let answer = evaluate(evidence, DecodeOptions { verify_seals: true, ..options }, executor)?;
     answer.check_excerpts()?;
-    manifest.claims.check(&match answer.header.version {
-        BundleVersion::V1 => Claims::new(answer.get_summary()).without_reason(Reason::TimeUnknown),
-        BundleVersion::V2 => Claims::new(answer.get_summary()),
-    })?;
+    manifest.claims.check(&answer.compute_claims())?;
 
     let (ranges, roster) = answer.check_log(&log_proofs, &trust_root.log, manifest.export.exported_at)?;
     let redaction = &manifest.export.redaction;
@@ -109,6 +106,17 @@ pub fn verify_bundle(
 }
 
 impl Answer {
+    /// Returns the claims that the rules of the evidence's version give. Earlier versions covered more robots.
+    fn compute_claims(&self) -> Claims {
+        let mut claims = Claims::new(self.get_summary());
+        for robot in self.robots.iter().filter(|robot| robot.coverage.as_ref().is_some_and(|it| it.is_withdrawn)) {
+            claims.incomplete.retain(|(name, _)| *name != robot.record.name);
+            claims.covered.push(robot.record.name.clone());
+        }
+        claims.covered.sort();
+        if self.header.version == BundleVersion::V1 { claims.without_reason(Reason::TimeUnknown) } else { claims }
+    }
+
     /// Checks the evidence against `proofs`, and returns when its ranges and roster were witnessed.
     ///
     /// With a threshold, nothing may be unwitnessed: a forger would otherwise just drop the proofs.

@@ -10,9 +10,11 @@ use crate::VerifyError;
 pub enum BundleVersion {
     /// Written by release 0.1.0.
     V1 = 1,
+    /// Keeps a location in force across a discontinuity, and covers a robot without a quorum.
+    V2 = 2,
     /// The current version.
     #[default]
-    V2 = 2,
+    V3 = 3,
 }
 
 impl BundleVersion {
@@ -35,6 +37,7 @@ impl TryFrom<u8> for BundleVersion {
         match actual {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
+            3 => Ok(Self::V3),
             _ => Err(VerifyError::UnsupportedVersion { actual, supported: Self::default().into() }),
         }
     }

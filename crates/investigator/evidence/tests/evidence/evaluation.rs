@@ -128,7 +128,7 @@ fn names_an_expired_span_once_unless_a_kept_event_divides_it() {
         robot.anchor(at(12_000));
         for (first_sequence, last_sequence) in [(first, second), (second, second), (last, last)] {
             let chain = robot.get_chain();
-            robot.record.defects.push(DefectRecord { chain, reason: Reason::Expired, first_sequence, last_sequence });
+            robot.record.expired_payloads.push((chain, first_sequence, last_sequence));
         }
         let answer = query(&[robot], select(0, 11_000));
         assert_eq!(list_reasons(&answer), vec![("cart", Reason::Expired); expected_count]);

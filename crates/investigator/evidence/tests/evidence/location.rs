@@ -16,7 +16,7 @@ pub fn select_disc() -> Selection {
     Selection { near: Some(Circle { x: 2.0, y: 0.0, radius: 2.0 }), ..select(10_000, 14_000) }
 }
 
-fn record_reports(robot: &mut Robot, reports: &[Report], vehicles: &[&str]) {
+pub fn record_reports(robot: &mut Robot, reports: &[Report], vehicles: &[&str]) {
     for (index, &(time, zone, x)) in reports.iter().enumerate() {
         let subjects = vehicles.get(index..=index).unwrap_or_default();
         let is_observed = !subjects.is_empty();
@@ -24,7 +24,7 @@ fn record_reports(robot: &mut Robot, reports: &[Report], vehicles: &[&str]) {
     }
 }
 
-fn create_robot(name: &str, record: impl FnOnce(&mut Robot)) -> Robot {
+pub fn create_robot(name: &str, record: impl FnOnce(&mut Robot)) -> Robot {
     let mut robot = Robot::start(name);
     robot.anchor(at(100));
     record(&mut robot);

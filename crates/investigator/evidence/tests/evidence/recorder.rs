@@ -71,7 +71,7 @@ pub fn create_header(selection: Selection) -> EvidenceHeader {
         attested_holes: Default::default(),
         unknown_types: Vec::new(),
         path: Vec::new(),
-        is_area_added: false,
+        gathered_selection: None,
     }
 }
 

@@ -3,7 +3,7 @@
 use cbb_causality::{ClockPolicy, Interval};
 use cbb_crypto::sha256;
 use cbb_evidence::{ChainRecord, EvidenceSegment, Placement, RobotRecord};
-use cbb_format::system::{Anchor, Genesis, SystemEvent};
+use cbb_format::system::{Anchor, ChainHead, Genesis, SystemEvent};
 use cbb_format::{
     Beacon, BoundingBox, ChainId, Citation, Compression, Entry, EntryFlags, FleetId, Hash, Header, Name, NodeId,
     Payload, Pose, SaltSeed, SealBody, SegmentBuilder, SigningKey, StreamClass, TimeInterval, Token,
@@ -79,6 +79,24 @@ impl Robot {
 
     /// Records a sealed genesis entry at `time`.
     pub fn enroll(name: &str, time: i64) -> Self {
+        Self::start_chain(name, time, None)
+    }
+
+    /// Returns a robot of the same name with a new chain from `time`, which names this one's as its predecessor.
+    pub fn restart_chain(&self, time: i64) -> Self {
+        let SealBody { chain, sequence, hash, .. } = self.head;
+        let mut robot = Self::start_chain(&self.record.name, time, Some(ChainHead { chain, sequence, hash }));
+        robot.boot(time + MILLISECOND);
+        robot
+    }
+
+    /// Registers the chain of `other` at `registered_at`, and takes its segments.
+    pub fn add_chain(&mut self, other: Self, registered_at: i64) {
+        self.record.chains.push(ChainRecord { id: other.get_chain(), registered_at });
+        self.segments.extend(other.segments);
+    }
+
+    fn start_chain(name: &str, time: i64, predecessor: Option<ChainHead>) -> Self {
         let key = derive_key(name);
         let public_key = key.get_public_key();
         let placements = vec![Placement { site: SITE.to_owned(), from: time, to: None }];
@@ -100,7 +118,7 @@ impl Robot {
         };
         robot.record_system(
             time,
-            &SystemEvent::Genesis(Genesis { fleet: FLEET, robot: name.into(), public_key, predecessor: None }),
+            &SystemEvent::Genesis(Genesis { fleet: FLEET, robot: name.into(), public_key, predecessor }),
         );
         robot.seal();
         robot

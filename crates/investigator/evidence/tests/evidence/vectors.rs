@@ -14,6 +14,9 @@ const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vect
 /// What release 0.1.0 wrote. These bundles are never regenerated.
 const VERSION_1_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-1");
 
+/// What the release with version 2 wrote. These bundles are never regenerated either.
+const VERSION_2_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-2");
+
 /// Returns what any verifier must compute. An event is `[robot, sequence, context, earliest, latest]`.
 fn describe_answer(bundle: &VerifiedBundle) -> Value {
     let summary = bundle.answer.get_summary();
@@ -73,8 +76,13 @@ fn version_1_vectors_give_their_stated_results() {
 }
 
 #[test]
+fn version_2_vectors_give_their_stated_results() {
+    assert!(!check_vectors(Path::new(VERSION_2_DIRECTORY)).is_empty());
+}
+
+#[test]
 fn version_byte_must_equal_the_signed_version() {
-    for (directory, version) in [(DIRECTORY, 1), (VERSION_1_DIRECTORY, 2)] {
+    for (directory, version) in [(DIRECTORY, 1), (DIRECTORY, 2), (VERSION_1_DIRECTORY, 2), (VERSION_2_DIRECTORY, 3)] {
         let mut file = fs::read(Path::new(directory).join("zone.cbb")).unwrap();
         file[b"cbb bundle\n".len()] = version;
         assert!(verify(&file, 0).unwrap_err().to_string().contains("differs from the signed version"));

@@ -221,8 +221,19 @@ impl<'a> Verifier<'a> {
         let find_new_zone = |zone: &str| {
             site.filter(|site| !zone.is_empty() && !site.zones.contains(zone)).map(|site| (site.id, zone.to_owned()))
         };
+        // Backlog, and entries that only repeat the last zone, can name the zones of the robot's earlier site.
+        let moved_at = robot.site_history.iter().skip(1).next_back().map(|site_interval| site_interval.since);
+        let is_of_site = |zone: &&str| {
+            let seals = segment.seals.iter().filter(|seal| seal.body.zone == *zone);
+            let rows = seals.filter_map(|seal| seal.body.zone_since_sequence.checked_sub(segment.sequences.first));
+            let mut entries =
+                rows.filter(|&row| row < decoded.get_entry_count() as u64).map(|row| decoded.get_entry(row as usize));
+            moved_at.is_none_or(|time| {
+                entries.any(|it| it.event_type != cbb_format::system::BOOT && it.header.hlc >= time.max(0) as u64)
+            })
+        };
         Ok(VerifiedSegment {
-            new_zones: decoded.list_zones().filter_map(find_new_zone).collect(),
+            new_zones: decoded.list_zones().filter(is_of_site).filter_map(find_new_zone).collect(),
             record: StoredRecord::new(summary, segment, decoded, Some(context.digest_secret)),
             new_keys: introduced_keys.into_iter().filter_map(add_introducer).collect(),
             is_chain_registered,

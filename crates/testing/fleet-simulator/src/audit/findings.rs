@@ -46,7 +46,10 @@ pub fn check_findings(plan: &Plan, truth: &FleetTruth, findings: &[FindingInfo])
             FindingKind::StorageDamage => {
                 plan.scenario.server_faults.iter().any(|fault| fault.kind != ServerFaultKind::Pause)
             }
-            FindingKind::RecorderLoss | FindingKind::WitnessRefusal | FindingKind::RetainedLimit => false,
+            FindingKind::RecorderLoss
+            | FindingKind::WitnessRefusal
+            | FindingKind::RetainedLimit
+            | FindingKind::RetainedUnconfirmed => false,
             FindingKind::Mismatch | FindingKind::LostTail if finding.blames_robot => false,
             FindingKind::Mismatch => {
                 expects(&finding.robot, finding.kind) != Some(false)

@@ -4,6 +4,7 @@ mod all_keys;
 mod attestations;
 mod authentic;
 mod caveats;
+mod discontinuities;
 mod expiry;
 mod forgery;
 mod junction;
@@ -63,6 +64,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_long_run_cases();
     suite.add_location_cases(&witnessed);
     suite.add_expiry_cases();
+    suite.add_discontinuity_cases();
     suite.add_part_cases();
     suite.0
 }

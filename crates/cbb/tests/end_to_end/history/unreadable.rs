@@ -1,0 +1,44 @@
+//! Answers for a hot window, when earlier entries of a robot are lost or have expired.
+
+use super::*;
+use crate::harness::list_field;
+
+#[tokio::test]
+async fn lost_object_costs_only_its_own_events() {
+    let robots = ["cart", "door"];
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &robots).await;
+    let old = Incident::record(&cluster, &[json!({"type": "version", "retained": true})]).await;
+    archive_everything(&cluster).await;
+    restart_nodes(&cluster, |_| {
+        for (_, path) in [find_files(&cluster, "/objects/"), find_files(&cluster, "/parity/")].concat() {
+            std::fs::remove_file(path).unwrap();
+        }
+    })
+    .await;
+    close_window(&cluster, Timestamp::now(), &robots).await;
+    let start = Timestamp::now();
+    for robot in robots {
+        record_with(&cluster, robot, "", &[json!({"type": "stop"})]).await;
+    }
+    let answer = run_query(&cluster, &close_window(&cluster, start, &robots).await).await;
+    assert_eq!(list_types(&answer["events"]), ["stop", "stop"]);
+    assert_eq!(answer["covered"], json!(robots), "{}", answer["incomplete"]);
+    assert!(list_field(&answer["findings"], "kind").contains(&"retained_limit"), "{}", answer["findings"]);
+    assert_eq!(list_reasons(&run_query(&cluster, &old.selection).await), ["cart replicas_unavailable"]);
+}
+
+#[tokio::test]
+async fn retired_robot_has_its_last_pose_and_is_named_after_expiry() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    cluster.run("robot retire cart").await.assert_success();
+    record_with(&cluster, "cart", "", &[json!({"type": "odometry", "pose": {"x": 3, "y": 0, "heading": 0}})]).await;
+    close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    let incident = Incident::record(&cluster, &[json!({"type": "stop"})]).await;
+    close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    assert_eq!(run_query(&cluster, &incident.selection).await["last_poses"][0]["pose"]["x"], 3.0);
+
+    advance_clocks(&cluster, 40).await;
+    cluster.run("retention set --other-types --max-age 30d").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), ["cart expired"]);
+}

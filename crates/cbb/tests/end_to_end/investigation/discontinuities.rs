@@ -1,0 +1,75 @@
+//! Zones, retained values and tracks from before a loss of events or a move.
+
+use serde_json::json;
+
+use super::*;
+use crate::harness::list_field;
+use crate::robot_session::{RunningAgent, run_query};
+
+#[tokio::test]
+async fn zone_and_retained_value_are_unknown_after_dropped_events() {
+    let robots = ["dropping", "healthy", "refusing"];
+    let cluster = start_with_robots("", &robots).await;
+    for robot in robots {
+        let mut agent = RunningAgent::start(&cluster, robot, "--spool-limit 1048576");
+        agent.save_event(json!({"type": "speed_limit", "zone": "aisle", "retained": true})).await;
+        if robot == "dropping" {
+            let response =
+                agent.send_request(json!({"command": "report_dropped_events", "event_count": 1, "age_ms": 0})).await;
+            assert!(response["error"].is_null(), "{response}");
+        } else if robot == "refusing" {
+            let response =
+                agent.send_request(json!({"type": "scan", "zone": "dock", "payload": "x".repeat(2 << 20)})).await;
+            assert!(response["token"].is_null(), "{response}");
+        }
+        agent.finish().await;
+    }
+    close_window(&cluster, Timestamp::now(), &robots).await;
+    let window = close_window(&cluster, Timestamp::now(), &robots).await;
+    record_event(&cluster, "healthy", json!({"type": "enter", "zone": "dock"})).await;
+
+    cluster.run(&format!("export {window} --zone dock --output incident.cbb")).await.assert_success();
+    for answer in [run_query(&cluster, &format!("{window} --zone dock")).await, run_query(&cluster, OFFLINE).await] {
+        assert_eq!((&answer["elsewhere"], &answer["unlocated"]), (&json!(["healthy"]), &json!(["dropping"])));
+        assert_eq!(list_field(&answer["findings"], "kind"), ["retained_unconfirmed"; 2]);
+    }
+    assert_eq!(list_field(&run_query(&cluster, &window).await["findings"], "robot"), ["dropping", "refusing"]);
+}
+
+#[tokio::test]
+async fn scoped_bundle_lacks_the_backlog_from_before_a_move() {
+    let cluster = TestCluster::start().await;
+    cluster.run("site create yard").await.assert_success();
+    cluster.run("robot enroll cart --site yard --robot-dir cart").await.assert_success();
+    cluster.run("token create reader --role investigator --site plant --output plant.toml").await.assert_success();
+    let unknown =
+        format!("query {} --robot cart --config plant.toml", crate::robot_session::select_since(Timestamp::now()));
+    cluster.run(&unknown).await.assert_error(2, "unknown robot");
+
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "start"})).await;
+    agent.send_request(json!({"command": "pause_upload"})).await;
+    let create_event =
+        |event_type, zone| json!({"type": event_type, "zone": zone, "pose": {"x": 1, "y": 0, "heading": 0}});
+    agent.send_request(create_event("yard_collision", "yard-cell")).await;
+    agent.send_request(create_event("leave", "")).await;
+    // No interval of those events reaches the move.
+    let end = Timestamp::now() + jiff::SignedDuration::from_secs(2);
+    crate::harness::wait_until("the intervals have ended", async || (Timestamp::now() > end).then_some(())).await;
+    cluster.run("robot move cart --site plant").await.assert_success();
+    let start = Timestamp::now();
+    let arrival = agent.send_request(create_event("arrive", "dock")).await;
+    agent.send_request(json!({"command": "resume_upload"})).await;
+    agent.finish().await;
+
+    let window = close_window(&cluster, start, &["cart"]).await;
+    cluster
+        .run(&format!("export {window} --near 0,0,5 --output incident.cbb --config plant.toml"))
+        .await
+        .assert_success();
+    let explain = format!("explain cart:{} --since 1h {OFFLINE} --format json", arrival["sequence"]);
+    let types = list_types(&cluster.run(&explain).await.parse_json()["events"]);
+    assert!(types.contains(&"arrive".into()) && !types.contains(&"yard_collision".into()), "{types:?}");
+    let sites = cluster.run("site list --format json --config plant.toml").await.assert_success().stdout;
+    assert!(!sites.contains("yard-cell"), "{sites}");
+}

@@ -1,0 +1,93 @@
+//! Decides which retained entries are in force during a window, and which of those can have been replaced unseen.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cbb_causality::EntryKind;
+use cbb_format::system::is_system_type;
+use cbb_format::{FindingKind, OriginalTimes};
+
+use crate::chain::Position;
+use crate::{BundleVersion, DecodedRobot, EvidenceHeader, FindingRecord};
+
+/// The most types that one finding names.
+const MAX_NAMED_TYPES: usize = 8;
+
+impl DecodedRobot {
+    /// Returns the retained entries that overlap the window, and the last one before it of each type and source, if the
+    /// robot is selected. Each current branch has its own; one of another branch counts only if none replaces it.
+    pub(crate) fn list_retained_context(&self, header: &EvidenceHeader) -> Vec<Position> {
+        let window = header.selection.window();
+        let (mut positions, mut current_keys, mut earlier) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
+        for (branch_index, branch) in self.branches.iter().enumerate().filter(|_| self.is_selected()) {
+            let is_current = header.version < BundleVersion::V3 || self.can_be_current(branch, window);
+            let is_tail = header.version >= BundleVersion::V3 && self.is_superseded_tail(branch, window);
+            let chain_index = self.ordered_chains.iter().position(|chain| chain.id == branch.chain);
+            let mut keys = BTreeSet::new();
+            for &index in self.indexes[branch_index].retained.iter().rev() {
+                let position = Position { branch: branch_index, index: index as usize };
+                let entry = self.get_entry(branch.locations[position.index]);
+                let key = (entry.event_type(), OriginalTimes::split_source(entry.source()).0);
+                let rank = (
+                    chain_index,
+                    entry.header().boot,
+                    entry.header().sequence,
+                    branch.get_hash(position.index, &self.segments),
+                );
+                if !branch.timeline.times[position.index].interval.is_before(window) {
+                    positions.push(position);
+                } else if keys.insert(key) {
+                    if is_current && !is_tail {
+                        positions.push(position);
+                        current_keys.insert((key, rank));
+                    }
+                    let latest = earlier.entry(key).or_insert((rank, position));
+                    *latest = if latest.0 < rank { (rank, position) } else { *latest };
+                }
+            }
+        }
+        earlier.retain(|key, (rank, _)| !current_keys.contains(&(*key, *rank)));
+        positions.extend(earlier.into_values().map(|(_, position)| position));
+        positions
+    }
+
+    /// Returns a finding for each chain with retained context that an overflow, a hole or a new chain separates from the window.
+    ///
+    /// Loaded entries do not show a hole outside the window, so the recorder states the last one as a finding of this kind.
+    pub(crate) fn list_unconfirmed_retained(&self, header: &EvidenceHeader) -> Vec<FindingRecord> {
+        let (window, kind) = (header.selection.window(), FindingKind::RetainedUnconfirmed);
+        let mut positions = self.list_retained_context(header);
+        positions.sort_by_key(|position| (position.branch, position.index));
+        let describe_branch = |positions: &[Position]| {
+            let branch = &self.branches[positions[0].branch];
+            let entries = &branch.entries[..branch.count_entries_before(window)];
+            let overflow = entries.iter().rfind(|entry| entry.kind == EntryKind::Overflow);
+            let holes = self.findings.iter().filter(|it| (it.kind, it.chain) == (kind, Some(branch.chain)));
+            let (end, cause) = [
+                overflow.map(|entry| (entry.sequence, "the robot dropped events")),
+                holes.filter_map(|it| it.last_sequence).max().map(|sequence| (sequence, "entries are missing")),
+                (!self.can_be_current(branch, window)).then_some((u64::MAX, "the robot started another chain")),
+            ]
+            .into_iter()
+            .max()??;
+            let entries = positions.iter().map(|position| self.get_entry(branch.locations[position.index]));
+            let entries =
+                Vec::from_iter(entries.filter(|it| it.header().sequence < end && !is_system_type(it.event_type())));
+            let types = BTreeSet::from_iter(entries.iter().map(|entry| entry.event_type()));
+            let names = Vec::from_iter(types.iter().copied().take(MAX_NAMED_TYPES)).join(", ");
+            let suffix = if types.len() > MAX_NAMED_TYPES { " and further types" } else { "" };
+            Some(FindingRecord {
+                id: None,
+                kind,
+                robot: self.record.name.clone(),
+                chain: Some(branch.chain),
+                sequence: Some(entries.first()?.header().sequence),
+                last_sequence: Some(entries.last()?.header().sequence),
+                other_robot: None,
+                blames_robot: false,
+                detail: format!("the value in force is unknown for {names}{suffix}: {cause} after the listed entry"),
+                reported_at: None,
+            })
+        };
+        positions.chunk_by(|left, right| left.branch == right.branch).filter_map(describe_branch).collect()
+    }
+}

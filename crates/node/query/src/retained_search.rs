@@ -1,0 +1,54 @@
+//! Finds the retained entries that precede a window's run.
+
+use std::collections::BTreeSet;
+
+use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
+use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex, StreamStatus};
+
+use crate::messages::StreamSearch;
+
+/// The most earlier records of one stream that are read for their retained entries.
+const MAX_RETAINED_RECORDS: usize = 4096;
+
+/// Adds the records before `start` that hold the latest retained entry of some type and source, and the
+/// last overflow or hole that follows any of them.
+pub(crate) fn add_retained(
+    index: &StreamIndex<'_>,
+    status: &StreamStatus,
+    search: &mut StreamSearch,
+    start: u64,
+) -> Result<(), SearchInterrupt> {
+    let list_records = |block: &BlockSummary, end: u64| {
+        let records = index.split_block(block).unwrap_or_else(|| vec![Summary::clone(block)]);
+        records.into_iter().rev().filter(move |record| record.range.sequences.first < end)
+    };
+    let (mut ranges, mut seen_types, mut end) = (Vec::new(), BTreeSet::new(), start);
+    while end > 0 && ranges.len() <= MAX_RETAINED_RECORDS {
+        let has_new_type = |summary: &Summary| summary.retained_types.iter().any(|hash| !seen_types.contains(hash));
+        let Some(block) = index.find_last_block(SequenceRange::new(0, end - 1), has_new_type)? else {
+            break;
+        };
+        for record in list_records(&block, end) {
+            let seen_count = seen_types.len();
+            seen_types.extend(record.retained_types.iter().copied());
+            ranges.extend((seen_types.len() > seen_count).then_some(record.range.sequences));
+        }
+        end = block.range.sequences.first;
+    }
+    search.last_omitted_retained = ranges.get(MAX_RETAINED_RECORDS).map(|range| range.last);
+    ranges.truncate(MAX_RETAINED_RECORDS);
+    let ranges = SequenceSet::from(ranges);
+    let Some(since_oldest) = ranges.get_ranges().first().map(|range| SequenceRange::new(range.first, start - 1)) else {
+        return Ok(());
+    };
+    let anchors = index.find_anchors(ranges.get_ranges())?;
+    ranges.get_ranges().iter().chain(&anchors).for_each(|&range| search.needed.insert(range));
+
+    let has_overflow = |summary: &Summary| summary.flags.intersects(SummaryFlags::OVERFLOW);
+    let overflow = index.find_last_block(since_oldest, has_overflow)?;
+    let overflow = overflow.and_then(|block| list_records(&block, start).find(has_overflow));
+    let holes = SequenceSet::from_iter([since_oldest]).subtract(&status.ranges.iter().map(|it| it.sequences).collect());
+    search.last_discontinuity =
+        overflow.map(|record| record.range.sequences.first).max(holes.get_ranges().last().map(|hole| hole.first));
+    Ok(())
+}
