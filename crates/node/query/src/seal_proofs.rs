@@ -90,7 +90,8 @@ impl SealProofs {
             }
             let mut prompt_seals = BTreeMap::new();
             if !session.state.transparency.settings.witnesses.is_empty() {
-                prompt_seals = read_prompt_seals(&session, &log, &proofs, window_end).await;
+                let read = read_prompt_seals(&session, &log, &proofs, window_end);
+                prompt_seals = timeout_at(log.get_deadline(Duration::ZERO), read).await.unwrap_or_default();
                 request.ranges = prompt_seals.iter().map(|(&robot, seal)| create_range_request(robot, seal)).collect();
                 if !request.ranges.is_empty() {
                     proofs.merge(log.request_proofs(request).await);
