@@ -97,10 +97,23 @@ async fn restore_node(arguments: &RestoreArguments, context: &Context) -> anyhow
     }
     let verb = if backup.restore_identity(&arguments.node, &config)? { "Restored" } else { "Kept" };
     print_line(format!("{verb} the identity of {}.", arguments.node))?;
+    let superseded_directory = config.get_superseded_directory();
+    if let Err(error) = cbb_server::operations::backup::save_superseded_state(
+        &platform,
+        &config.get_control_directory(),
+        &superseded_directory,
+    )
+    .await
+    {
+        eprintln!("The changes that only this disk has cannot be recovered: {error}");
+    }
     if arguments.control_state {
         backup.restore_control_state(&platform, &config).await?;
         print_line(format!("Restored {}.", describe_backup(&backup)))?;
-        print_line("Any later changes are lost: repeat the enrolments, revocations, tokens and holds since then.")?;
+        print_line(
+            "Later sites, robots, findings and holds return only from a disk that survived: repeat the enrolments, \
+             revocations, tokens and holds since then.",
+        )?;
     }
     Ok(())
 }

@@ -21,6 +21,7 @@ mod outbox;
 mod proposer;
 mod raft;
 mod recovery;
+mod superseded;
 mod transport;
 
 pub use bootstrap::{initialize_directory, restore_directory};
@@ -28,4 +29,5 @@ pub use contacts::get_contact;
 pub use control::{Control, ControlOptions, ControlStatus, FindingList, Stats};
 pub use error::ControlError;
 pub use proposer::MAX_COMMAND_BYTES;
+pub use superseded::{recover_superseded_states, save_superseded_state};
 pub use transport::{RequestHandler, Transport};

@@ -87,6 +87,8 @@ pub enum Command {
     /// As `AddRobotKey`, for a key entry that the robot's key `introduced_by` has sealed. The new key
     /// inherits any revocation of that key.
     IntroduceRobotKey { robot: RobotId, public_key: PublicKey, introduced_by: KeyId, time: i64 },
+    /// Registers a robot under the id that it had before a restore, by which the disks know its data.
+    RecoverRobot(Box<Robot>),
 }
 
 impl Command {
@@ -97,6 +99,7 @@ impl Command {
             Self::CreateSite(_)
                 | Self::UpdateSite(_)
                 | Self::EnrollRobot(_)
+                | Self::RecoverRobot(_)
                 | Self::RegisterChain { .. }
                 | Self::RegisterProvenChain { .. }
                 | Self::AddRobotKey { .. }

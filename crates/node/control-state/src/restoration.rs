@@ -1,14 +1,19 @@
 //! What changes in a control state that is restored from a backup.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{CommandError, ControlState};
 
-/// How far each restoration advances the ids of new sites, robots, nodes and shards. The lost
-/// cluster may have assigned ids after the backup, and the archive and the robots still use them.
+/// The size of the range from which each restoration takes the ids of new sites, robots, nodes and shards.
+/// The lost cluster may have assigned ids after the backup, and the archive and the disks still use them.
 const ID_GAP: u32 = 1 << 22;
+/// The ranges below this are those of clusters that earlier releases restored.
+const MIN_RANDOM_ID: u32 = 1 << 31;
+/// A restored state has at least this version, unless an earlier release restored it.
+const MIN_RESTORED_VERSION: u64 = 1 << 50;
+/// How far a restored cluster starts beyond the version that [`ControlState::mark_restored`] leaves. It exceeds
+/// what the lost cluster can have committed since the backup, also if the wall clock is wrong.
+pub const RESTORE_GAP: u64 = 1 << 32;
 /// The most restorations in the history of one cluster, which keeps the ids within 32 bits.
 const MAX_RESTORATIONS: usize = 512;
 
@@ -22,33 +27,46 @@ pub struct Restoration {
     pub backup_time: i64,
 }
 
+impl Restoration {
+    /// Two restorations of one backup know nothing of each other, so the range is random.
+    fn get_first_id(&self) -> u32 {
+        MIN_RANDOM_ID + (self.id % u64::from(MIN_RANDOM_ID - 2 * ID_GAP)) as u32
+    }
+}
+
 impl ControlState {
-    /// Prepares the state of a backup to be the first state of a cluster with empty disks.
-    pub fn mark_restored(&mut self, restoration: Restoration) -> Result<(), CommandError> {
+    /// Prepares the state of a backup to be the first state of a cluster that supersedes the backup's.
+    pub fn mark_restored(&mut self, mut restoration: Restoration) -> Result<(), CommandError> {
         crate::names::validate_length("restoration list", self.restorations.len() + 1, MAX_RESTORATIONS)?;
+        for _ in 0..MAX_RESTORATIONS {
+            let overlaps = |other: &Restoration| other.get_first_id().abs_diff(restoration.get_first_id()) < ID_GAP;
+            if self.restorations.iter().any(overlaps) {
+                restoration.id = restoration.id.wrapping_add(ID_GAP.into());
+            }
+        }
+        // No cluster commits a version each microsecond, so this exceeds what any earlier restoration has reached.
+        let microseconds = (restoration.time.max(0) as u64 / 1000).max(MIN_RESTORED_VERSION);
+        if microseconds + RESTORE_GAP > self.version {
+            self.version = microseconds;
+        }
+        let first_version = self.version + RESTORE_GAP;
+        // Robots ignore a placement with a lower epoch than one that they have seen.
+        self.shards.start_epoch(first_version);
         self.restorations.push_back(restoration);
         self.start_log_origin();
+        self.transparency.suspend_log(first_version);
         self.state_archive.is_rolled_back = false;
-        self.state_archive.changed_version = self.version + 1;
+        self.state_archive.changed_version = first_version;
         Ok(())
-    }
-
-    /// Returns the transparency log to its head in the earlier state `backup`, and keeps its settings.
-    /// Proofs from a recent head need records that were not archived yet. What follows is logged again.
-    pub fn rewind_log(&mut self, backup: &Self) {
-        let mut log = backup.transparency.clone();
-        log.settings = self.transparency.settings.clone();
-        log.logged_finding_count = log.logged_finding_count.min(self.findings.len());
-        for shard in self.shards.iter() {
-            let mut lineage = std::iter::successors(Some(shard.id), |id| self.shards.get(*id)?.parent);
-            let trees = lineage.find_map(|id| backup.transparency.trees.get(&id));
-            log.trees.extend(trees.map(|trees| (shard.id, Arc::clone(trees))));
-        }
-        self.transparency = log;
     }
 
     /// Returns the id of the next row of a table that has `row_count` rows. Rows are never deleted.
     pub(crate) fn get_next_id(&self, row_count: usize) -> u32 {
-        self.restorations.len() as u32 * ID_GAP + row_count as u32 + 1
+        let first_id = match self.restorations.last() {
+            Some(restoration) if self.version >= MIN_RESTORED_VERSION => restoration.get_first_id(),
+            // Stored commands must give the same ids when they are replayed.
+            _ => self.restorations.len() as u32 * ID_GAP,
+        };
+        first_id + row_count as u32 + 1
     }
 }

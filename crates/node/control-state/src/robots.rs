@@ -363,7 +363,25 @@ impl Robots {
 
 impl ControlState {
     pub(crate) fn get_next_robot_id(&self) -> RobotId {
-        RobotId(self.get_next_id(self.robots.by_id.len()))
+        // A recovered robot can have any id.
+        let mut ids = (self.get_next_id(self.robots.by_id.len())..).map(RobotId);
+        ids.find(|id| self.robots.get(*id).is_none()).expect("the range has no end")
+    }
+
+    pub(crate) fn recover_robot(&mut self, mut robot: Robot) -> Result<(), CommandError> {
+        if self.robots.get(robot.id).or(self.robots.get_by_name(&robot.name)).is_some()
+            || robot.keys.iter().any(|key| self.robots.get_by_key_id(key.id).is_some())
+            || robot.chains.iter().any(|chain| self.robots.get_by_chain(&chain.id).is_some())
+        {
+            return Err(CommandError::already_exists("robot", robot.name));
+        }
+        let site = robot.get_site().ok_or_else(|| CommandError::invalid("robot", "it has no site"))?;
+        if self.shards.get(robot.shard).is_none() {
+            robot.shard = self.assign_shard(site, robot.get_active_load())?;
+        }
+        self.shards.change_load(robot.shard, 0, robot.get_active_load())?;
+        self.robots.insert(robot);
+        Ok(())
     }
 
     pub(crate) fn enroll_robot(&mut self, enrollment: Enrollment) -> Result<RobotId, CommandError> {

@@ -147,6 +147,13 @@ impl Shards {
         }
     }
 
+    /// Gives every shard the `epoch`, with the same replicas.
+    pub(crate) fn start_epoch(&mut self, epoch: u64) {
+        for shard in self.by_id.clone().values() {
+            self.store(Shard { epoch, ..Shard::clone(shard) });
+        }
+    }
+
     pub(crate) fn change_load(&mut self, id: ShardId, removed: u64, added: u64) -> Result<(), CommandError> {
         let mut shard = Shard::clone(self.require(id)?);
         shard.load = shard.load + added - removed;

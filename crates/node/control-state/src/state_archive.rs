@@ -16,6 +16,17 @@ pub struct StateArchive {
     pub is_rolled_back: bool,
 }
 
+impl Command {
+    /// Whether the command, or a part of it, can give an id to a new site, robot, node or shard.
+    pub fn assigns_id(&self) -> bool {
+        use Command::*;
+        match self {
+            Atomic(commands) => commands.iter().any(Self::assigns_id),
+            _ => matches!(self, CreateSite(_) | EnrollRobot(_) | AddNode(_) | JoinNode(_) | SplitShard { .. }),
+        }
+    }
+}
+
 impl StateArchive {
     /// Says what [`Self::is_rolled_back`] means to an operator.
     pub const ROLLBACK_MESSAGE: &str = "the nodes' data directories were rolled back: the archive has a later \
@@ -26,7 +37,7 @@ impl StateArchive {
         use Command::*;
         match command {
             // The lost state may have assigned the next id, and the archive has data under it.
-            CreateSite(_) | EnrollRobot(_) | AddNode(_) | JoinNode(_) | SplitShard { .. } if self.is_rolled_back => {
+            _ if self.is_rolled_back && command.assigns_id() => {
                 return Err(CommandError::Conflict(Self::ROLLBACK_MESSAGE.to_owned()));
             }
             Atomic(_)

@@ -59,6 +59,11 @@ impl History {
         self.get_latest().map_or(0, |link| link.log_position)
     }
 
+    /// Returns to the history as it was after the second newest link.
+    pub fn pop_link(&mut self) {
+        self.0.pop();
+    }
+
     /// Appends the record at `address`, which must store the history as it is before this call.
     pub fn push(&mut self, address: RecordAddress, log_position: u64, time_ns: i64) {
         let (number, time_ns) =
@@ -186,6 +191,14 @@ impl LogSettings {
                 )?;
                 description
             }
+            LogSettingsChange::AddRetiredKey { verifier_key, recorder_key } => {
+                let description = format!("recovered retired log key {verifier_key} and recorder key {recorder_key}");
+                if self.keys.iter().all(|key| key.verifier_key != verifier_key) {
+                    let index = self.keys.iter().take_while(|key| !key.is_active()).count();
+                    self.keys.insert(index, LogKey { verifier_key, recorder_key, seed: None });
+                }
+                description
+            }
             LogSettingsChange::RetireOldKeys => {
                 self.keys.iter_mut().rev().skip(1).for_each(|key| key.seed = None);
                 "retired all log keys but the newest".to_owned()
@@ -245,6 +258,11 @@ pub enum LogSettingsChange {
     },
     SetWitnessThreshold(usize),
     SetTimestampService(Option<TimestampService>),
+    /// Lists the public keys with which the cluster signed before a restore. Idempotent.
+    AddRetiredKey {
+        verifier_key: VerifierKey,
+        recorder_key: PublicKey,
+    },
 }
 
 /// A committed change that waits to enter the log.
@@ -252,6 +270,19 @@ pub enum LogSettingsChange {
 pub enum PendingChange {
     Command(Command),
     LogSettings(String),
+    /// A restore. While it is the first change, the log waits for [`TransparencyCommand::Resume`].
+    Restoration,
+}
+
+/// The latest head of the log whose records have survived a restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SurvivingHead {
+    pub frontier: Frontier,
+    pub rounds: History,
+    pub trees: Vec<(ShardId, History)>,
+    pub cosignatures: History,
+    pub timestamps: History,
+    pub logged_finding_count: usize,
 }
 
 /// The address of a shard's next tree. Every node receives one per shard every two seconds, so it
@@ -300,6 +331,8 @@ pub enum TransparencyCommand {
         time_ns: i64,
     },
     Configure(LogSettingsChange),
+    /// Continues a log that a restore has suspended.
+    Resume(Box<SurvivingHead>),
 }
 
 /// The replicated state of the transparency log.
@@ -342,6 +375,32 @@ impl Transparency {
         TreeAddress { shard, chain: (latest_chain != Some(chain)).then_some(chain), sequence }
     }
 
+    /// Whether the cluster has been restored, and the head may name records that are lost. Nothing signs that head.
+    pub fn is_suspended(&self) -> bool {
+        self.pending_changes.front().is_some_and(|change| matches!(change.1, PendingChange::Restoration))
+    }
+
+    pub(crate) fn suspend_log(&mut self, version: u64) {
+        if !self.is_suspended() {
+            self.pending_changes.push_front(Arc::new((version, PendingChange::Restoration)));
+        }
+        (self.frontier, self.roster_round) = Default::default();
+    }
+
+    fn resume_log(&mut self, head: SurvivingHead, version: u64) -> Result<(), CommandError> {
+        if !self.is_suspended() {
+            return Err(CommandError::Conflict("the log is not suspended".to_owned()));
+        }
+        self.pending_changes.pop_front();
+        let description = format!("resumed the log at size {} after a restore", head.frontier.get_size());
+        self.queue_change(version, PendingChange::LogSettings(description));
+        (self.frontier, self.rounds) = (head.frontier.into(), head.rounds.into());
+        (self.cosignatures, self.timestamps) = (head.cosignatures.into(), head.timestamps.into());
+        self.trees = head.trees.into_iter().map(|(shard, history)| (shard, Arc::new(history))).collect();
+        self.logged_finding_count = head.logged_finding_count;
+        Ok(())
+    }
+
     pub(crate) fn queue_change(&mut self, version: u64, change: PendingChange) {
         self.pending_changes.push_back(Arc::new((version, change)));
     }
@@ -375,6 +434,7 @@ impl Transparency {
                 check_growth(history.get_log_position(), expected_size, size)?;
                 Arc::make_mut(history).push(address, size, time_ns);
             }
+            TransparencyCommand::Resume(head) => self.resume_log(*head, version)?,
             TransparencyCommand::Configure(change) => {
                 let description = Arc::make_mut(&mut self.settings).apply(change)?;
                 self.queue_change(version, PendingChange::LogSettings(description));

@@ -25,7 +25,9 @@ pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
 impl From<LogError> for HttpError {
     fn from(error: LogError) -> Self {
         match error {
-            LogError::Unavailable { .. } | LogError::Save(_) | LogError::Control(_) => Self::unavailable(error),
+            LogError::Unavailable { .. } | LogError::Suspended(_) | LogError::Save(_) | LogError::Control(_) => {
+                Self::unavailable(error)
+            }
             LogError::Lost { .. } | LogError::Corrupt(_) | LogError::Position(_) => Self::internal(error),
         }
     }

@@ -131,6 +131,10 @@ impl AppState {
         acts: SiteActs,
         command: Command,
     ) -> Result<Outcome, HttpError> {
+        self.node
+            .check_id_assignment(&command)
+            .await
+            .map_err(|cause| HttpError::new(cbb_api::ErrorCode::Unavailable, cause))?;
         ControlState::clone(&*self.get_confirmed_state().await?).apply(command.clone())?;
         self.record_acts(principal, action, acts).await?;
         let revocation_time = command.find_revocation_time();

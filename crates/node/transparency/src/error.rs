@@ -17,6 +17,9 @@ pub enum LogError {
     /// A record does not decode, or contradicts the history that links to it.
     #[error("the transparency log is corrupt: {0}")]
     Corrupt(String),
+    /// The log has yet to find its head after a restore.
+    #[error("the log has not resumed since the restore: {0}")]
+    Suspended(String),
     /// A position lies outside the log.
     #[error(transparent)]
     Position(#[from] MerkleError),

@@ -19,6 +19,7 @@ mod outages;
 mod prover;
 mod records;
 mod relog;
+mod resumption;
 mod rosters;
 mod search;
 mod sequencer;

@@ -180,6 +180,9 @@ impl Context {
     pub async fn prove(&self, request: &ProofRequest) -> Result<LogProofs, LogError> {
         let deadline = Instant::now() + request.timeout;
         let state = self.wait_until_logged(request, deadline).await?;
+        if state.transparency.is_suspended() {
+            return Err(LogError::Suspended("it has no head to sign".to_owned()));
+        }
         let searches = group_by_shard(&state, &request.ranges)
             .into_iter()
             .map(|(shard, ranges)| self.prove_shard(&state, shard, ranges, request.window_end_ns, false));

@@ -97,7 +97,7 @@ pub(crate) fn start(context: &Arc<Context>) {
 }
 
 /// Returns the type and the payload of the entry at `address` from its segment.
-fn decode_entry(
+pub(crate) fn decode_entry(
     bytes: Bytes,
     address: RecordAddress,
 ) -> Result<(String, Vec<u8>), Box<dyn std::error::Error + Send + Sync>> {
@@ -198,11 +198,12 @@ impl Context {
     }
 
     async fn fetch_segment(&self, address: RecordAddress) -> Result<Bytes, LogError> {
+        if self.control.get_state().shards.get(address.shard).is_none() {
+            self.control.confirm_version().await?;
+        }
         let state = self.control.get_state();
-        let shard = state.shards.get(address.shard).ok_or_else(|| LogError::Unavailable {
-            address,
-            cause: format!("control state version {} lacks the shard", state.version),
-        })?;
+        // A restore without an archive forgets the shards that were created after its backup.
+        let shard = state.shards.get(address.shard).ok_or(LogError::Lost { address })?;
         let request = ReadSegment { robot: shard.recorder_robot, address, epoch: shard.epoch };
         let mut nodes = Vec::from_iter(shard.list_nodes());
         nodes.sort_by_key(|&node| (node != self.mesh.get_node_id(), !self.control.is_node_live(node)));
@@ -212,6 +213,7 @@ impl Context {
             match response.map_err(|error| error.to_string()).flatten() {
                 Ok(Some(bytes)) => return Ok(bytes),
                 Ok(None) => {}
+                Err(_) if self.control.is_declared_lost(node) => {}
                 Err(cause) => error = LogError::Unavailable { address, cause },
             }
         }

@@ -117,6 +117,14 @@ pub(crate) fn start(context: &Arc<Context>) {
 async fn append_round(context: &Context, shard: ShardId, sequencer: &mut Sequencer) -> Result<(), LogError> {
     let inbox = std::mem::take(&mut *context.inbox.lock());
     let (time_ns, state) = (context.get_time(), context.control.get_state());
+    if state.transparency.is_suspended() {
+        let head = Box::new(context.find_surviving_head(&state).await?);
+        return Ok(context
+            .control
+            .propose(Command::Transparency(TransparencyCommand::Resume(head)))
+            .await
+            .map(drop)?);
+    }
     let save_round = |round| context.save_record(shard, &state.transparency.rounds, round);
     if let Some(command) = sequencer.prepare_round(&context.platform, &state, time_ns, inbox, save_round).await? {
         context.control.propose(command).await?;
@@ -216,6 +224,7 @@ fn describe_change(version: u64, change: &PendingChange) -> String {
     let description = match change {
         PendingChange::Command(command) => json!({"version": version, "command": command}),
         PendingChange::LogSettings(text) => json!({"version": version, "log_settings": text}),
+        PendingChange::Restoration => json!({"version": version, "log_settings": "suspended the log for a restore"}),
     };
     match description.to_string() {
         text if text.len() <= MAX_CHANGE_BYTES => text,

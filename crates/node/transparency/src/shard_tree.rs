@@ -188,6 +188,16 @@ mod tests {
     }
 
     #[test]
+    fn leaf_of_a_kept_segment_does_not_end_in_a_tombstone() {
+        let records = cbb_storage::testing::TestChain::generate(1, 3).build_records(1);
+        let mut summaries = Vec::from_iter(records.iter().map(|record| record.get_summary().clone()));
+        let held = build_levels(&[(0, 2)]);
+        assert_eq!(merge_segments(&summaries, &held).len(), 1);
+        summaries[1].flags.insert_if(true, SummaryFlags::EXPIRED);
+        assert_eq!(merge_segments(&summaries, &held).len(), 3);
+    }
+
+    #[test]
     fn each_further_branch_is_unlogged_until_it_is_inserted() {
         let mut logged = build_levels(&[(0, 20)]);
         for (ranges, expected) in

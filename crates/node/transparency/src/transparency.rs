@@ -52,6 +52,7 @@ impl Transparency {
         records::start(&context);
         crate::prover::start(&context);
         crate::relog::start(&context);
+        crate::resumption::start(&context);
         crate::cosignatures::start(&context);
         sequencer::start(&context);
         attestation::start(&context);

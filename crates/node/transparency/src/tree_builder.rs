@@ -110,6 +110,9 @@ impl TreeBuilder {
     async fn log_saved_ranges(&self) -> Result<bool, LogError> {
         let context = self.context.clone();
         let state = context.control.get_state();
+        if state.transparency.is_suspended() {
+            return Ok(false);
+        }
         let history = state.transparency.get_trees(self.shard);
         let (mut streams, mut last_relog_number) = self.load_logged_ranges(&state, &history).await?;
         let unproven = context.relog_requests.lock().remove(&self.shard).unwrap_or_default();

@@ -154,6 +154,77 @@ async fn rollback_behind_the_archive_is_reported_and_a_restore_undoes_it() {
 }
 
 #[tokio::test]
+async fn rolled_back_cluster_enrols_nobody_without_its_archive_and_keeps_findings_and_holds_through_the_restore() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["door"]).await;
+    record_with(&cluster, "door", "", &[]).await;
+    archive_everything(&cluster).await;
+    save_data_directories(&cluster).await;
+    enroll_robot(&cluster, "cart").await;
+    let incident = Incident::record(&cluster, &[json!({"type": "brake"})]).await;
+    archive_everything(&cluster).await;
+    let markers = find_files(&cluster, "/identity/");
+    markers.iter().for_each(|(_, path)| std::fs::remove_file(path).unwrap());
+    roll_back_data_directories(&cluster).await;
+
+    let enrolment = "robot enroll lift --site plant --robot-dir lift";
+    cluster.run(enrolment).await.assert_error(1, "cannot rule out a rollback");
+    markers.iter().for_each(|(_, path)| std::fs::write(path, "").unwrap());
+    cluster.run(enrolment).await.assert_error(2, "rolled back");
+    cluster
+        .run(&format!("hold create late-claim {}", incident.selection.replace("--robot cart", "")))
+        .await
+        .assert_success();
+
+    cluster.run("backup --output backup").await.assert_success();
+    cluster.nodes.stop().await.unwrap();
+    // Only the backup has the finding and the hold.
+    (0..3).for_each(|index| std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(index)).unwrap());
+    restore_cluster(&cluster).await;
+    assert_eq!(list_finding_kinds(&cluster).await, ["recorder_loss"]);
+    assert!(cluster.run("hold list").await.assert_success().stdout.contains("late-claim"));
+    cluster.run(enrolment).await.assert_success();
+}
+
+#[tokio::test]
+async fn rolled_back_cluster_serves_the_events_that_were_archived_since() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    archive_everything(&cluster).await;
+    save_data_directories(&cluster).await;
+    let incident = Incident::record(&cluster, &[json!({"type": "brake"})]).await;
+    archive_everything(&cluster).await;
+    roll_back_data_directories(&cluster).await;
+
+    record_with(&cluster, "cart", "", &[]).await;
+    wait_until("the event is served", async || {
+        let answer = run_query(&cluster, &incident.selection).await;
+        assert!(!list_reasons(&answer).contains(&"cart recorder_loss".to_owned()), "{answer}");
+        (list_types(&answer["events"]) == ["brake"]).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn archives_nothing_while_a_node_uses_a_copy_of_the_archive() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
+    let state_copy = wait_until("the state is archived", async || list_state_copies(&cluster).pop()).await;
+    let (archive, config_path) = (state_copy.ancestors().nth(2).unwrap(), cluster.get_path("cluster/node-2/node.toml"));
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    let use_copy = |_: &Path| {
+        copy_files(archive, &cluster.get_path("copy").join(archive.file_name().unwrap()));
+        std::fs::write(&config_path, config.replace("\"../..\"", "\"../../copy\"")).unwrap();
+    };
+    restart_nodes(&cluster, use_copy).await;
+    let output = cluster.run("archive run --all").await;
+    assert!(output.status != 0 && format!("{output:?}").contains("uses another copy"), "{output:?}");
+    assert_eq!(find_files(&cluster, "/objects/"), []);
+
+    restart_nodes(&cluster, |_| std::fs::write(&config_path, &config).unwrap()).await;
+    archive_everything(&cluster).await;
+}
+
+#[tokio::test]
 async fn witness_reveals_the_rollback_of_an_idle_cluster_without_an_archive() {
     let cluster = start_with_robots("", &["cart"]).await;
     let _witness = start_witness(&cluster, "insurer").await;

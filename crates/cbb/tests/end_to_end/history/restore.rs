@@ -1,5 +1,7 @@
 //! A restore from the backup and the archive alone.
 
+mod log;
+
 use super::*;
 use crate::operations::backup::{destroy_node, restore_cluster};
 use crate::transparency::{start_witness, wait_for_attestation};

@@ -1,5 +1,7 @@
 //! Backup, and restore after the loss of every node.
 
+mod surviving_disks;
+
 use std::os::unix::fs::PermissionsExt;
 
 use serde_json::json;

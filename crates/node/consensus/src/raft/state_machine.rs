@@ -13,7 +13,7 @@ use futures::{Stream, TryStreamExt};
 use imbl::{OrdMap, Vector};
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -177,6 +177,15 @@ impl StateStore {
 
     pub fn get_state(&self) -> Arc<ControlState> {
         self.published.borrow().clone()
+    }
+
+    /// Returns the state that the node last published, without starting Raft.
+    pub fn replay_log(&self) -> io::Result<AppliedState> {
+        let (mut applied, log) = (self.applied.lock().clone(), self.log.lock());
+        while let entries @ [_, ..] = &log.read_message(applied.log_id.next_index(), log.applied.next_index())[..] {
+            entries.iter().try_for_each(|entry| applied.apply_entry(entry.clone()).map(drop))?;
+        }
+        Ok(applied)
     }
 
     pub fn get_log_id(&self) -> Option<LogId> {

@@ -119,6 +119,14 @@ impl Context {
         {
             stream.ranges.iter().for_each(|range| missing.remove(range.sequences));
         }
+        if !missing.is_empty() {
+            if self.store.import_shared_catalog().await.is_ok() {
+                missing = missing.intersect(&self.find_unexplained_sequences(robot, holdings));
+            } else if !missing.intersect(&holdings.acknowledged).is_empty() {
+                // Acknowledged entries can be in the archive.
+                return false;
+            }
+        }
         let is_up_to_date = |node: &&_| inventories.get(*node).is_some_and(|inventory| inventory.is_up_to_date);
         let has_quorums = shard
             .previous

@@ -281,6 +281,11 @@ impl NodeConfig {
         self.data_directory.join("control")
     }
 
+    /// Returns the directory of the control states that a restore has superseded.
+    pub fn get_superseded_directory(&self) -> PathBuf {
+        self.data_directory.join("superseded")
+    }
+
     fn validate(&self) -> Result<(), NodeConfigError> {
         if self.identity_file.starts_with(&self.data_directory) {
             return Err(NodeConfigError::for_key(

@@ -1,6 +1,10 @@
 //! Keeps the control state and the audit log in the shared archive, for a restore, and detects
 //! that the nodes have been rolled back behind it.
 
+mod catch_up;
+mod probe;
+
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -56,22 +60,33 @@ pub(super) async fn read_latest_copy(
 }
 
 /// A node's writer of copies.
+#[derive(Default)]
 pub(crate) struct StateArchiver {
     /// `None` without a shared archive.
     pub objects: Option<Arc<EncryptedObjects>>,
     write_lock: tokio::sync::Mutex<()>,
     /// Why this node, as the leader, could not write the latest copy.
     last_error: Mutex<Option<String>>,
+    /// Whether this node has found, since its start, that the archive has no later state.
+    has_excluded_rollback: AtomicBool,
+    /// Whether this node has finished with the states that its disk had before a restore.
+    pub has_recovered_superseded_states: AtomicBool,
 }
 
 impl StateArchiver {
     pub fn new(objects: Option<EncryptedObjects>) -> Self {
-        Self { objects: objects.map(Arc::new), write_lock: Default::default(), last_error: Mutex::default() }
+        Self { objects: objects.map(Arc::new), ..Self::default() }
     }
 
     pub fn get_last_error(&self) -> Option<String> {
         self.last_error.lock().clone()
     }
+}
+
+/// Answers the peers' probes, and catches up with a restore or a rollback.
+pub(super) fn start(node: &Arc<Node>) {
+    probe::register_handler(node);
+    node.tasks.spawn(catch_up::catch_up(Arc::downgrade(node)));
 }
 
 fn describe_outage(error: cbb_consensus::ControlError) -> ArchiveError {
@@ -99,14 +114,40 @@ async fn check_rollback(node: &Node, number: u64) -> Result<(), ArchiveError> {
     }
 }
 
-/// Returns once the archive has an intact copy of at least `min_version`, with the bytes that this call wrote for it.
+/// Fails unless the archive has been found without a later state since the start. Only a stopped node is rolled back.
+pub(super) async fn confirm_no_rollback(node: &Node) -> Result<(), ArchiveError> {
+    let archiver = &node.history.state_archiver;
+    if let Some(objects) = archiver.objects.as_ref().filter(|_| !archiver.has_excluded_rollback.load(Ordering::Relaxed))
+    {
+        let identity = node.history.archive.check_identity().await;
+        // A cluster records also if the archive that it is configured with has never worked.
+        if node.control.get_state().archive_id.is_none() {
+            return Ok(());
+        }
+        identity?;
+        check_rollback(node, list_copies(objects).await?.last().map_or(0, |(number, _)| *number)).await?;
+        archiver.has_excluded_rollback.store(true, Ordering::Relaxed);
+    }
+    Ok(())
+}
+
+/// Returns once an archive that this node shares with its peers has an intact copy of at least `min_version`.
 pub(crate) async fn archive_state(node: &Node, min_version: u64) -> Result<usize, ArchiveError> {
+    if let Some(objects) = &node.history.state_archiver.objects {
+        probe::check_same_archive(node, objects).await?;
+    }
+    write_copy(node, min_version).await
+}
+
+/// Returns once the archive has an intact copy of at least `min_version`, with the bytes that this call wrote for it.
+async fn write_copy(node: &Node, min_version: u64) -> Result<usize, ArchiveError> {
     let archiver = &node.history.state_archiver;
     let Some(objects) = &archiver.objects else { return Ok(0) };
     let _write_lock = archiver.write_lock.lock().await;
     node.history.archive.check_identity().await?;
     let copies = list_copies(objects).await?;
     check_rollback(node, copies.last().map_or(0, |(number, _)| *number)).await?;
+    archiver.has_excluded_rollback.store(true, Ordering::Relaxed);
     let mut audit_lengths = match read_latest_copy(objects, &copies).await?.0 {
         Some(latest) if latest.state.version >= min_version => return Ok(0),
         latest => latest.map(|latest| latest.audit_lengths).unwrap_or_default(),
@@ -146,7 +187,7 @@ pub(crate) async fn scrub_copies(node: &Node) -> Result<Vec<DamageReport>, Archi
     };
     // No copy has the version after the current one, so that forces a new copy.
     let min_version = if damaged_paths.is_empty() { state.state_archive.changed_version } else { state.version + 1 };
-    archive_state(node, min_version).await?;
+    write_copy(node, min_version).await?;
     damage.extend(damaged_paths.into_iter().map(|path| (path, true)));
     let describe = |(path, is_repaired)| DamageReport {
         kind: if is_repaired { DamageKind::RepairedArchive } else { DamageKind::Archive },
@@ -164,12 +205,16 @@ pub(super) async fn archive_changes(node: Weak<Node>) {
         tokio::time::sleep(delay).await;
         let previous_delay = std::mem::replace(&mut delay, POLL_INTERVAL);
         let Some(node) = node.upgrade() else { return };
+        // Enrolments then continue during a later outage of the archive. The status names any cause of a failure.
+        if !node.control.is_leader() {
+            let _ = confirm_no_rollback(&node).await;
+        }
         let last_error = &node.history.state_archiver.last_error;
         let changed_version = node.control.get_state().state_archive.changed_version;
         if !node.control.is_leader() {
             (archived_version, *last_error.lock()) = (None, None);
         } else if archived_version < Some(changed_version) {
-            let result = archive_state(&node, changed_version).await;
+            let result = write_copy(&node, changed_version).await;
             match result {
                 Ok(byte_count) => {
                     archived_version = Some(changed_version);

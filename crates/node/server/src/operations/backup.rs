@@ -8,7 +8,8 @@ use std::time::Duration;
 use cbb_api::nodes::{CertificateAuthority, Membership};
 use cbb_archive::{ArchiveError, EncryptedObjects};
 use cbb_consensus::ControlError;
-use cbb_control_state::{Command, CommandError, ControlState, Restoration, Version1State};
+pub use cbb_consensus::save_superseded_state;
+use cbb_control_state::{Command, CommandError, ControlState, RECOVERY_PASS_COUNT, Restoration, Version1State};
 use cbb_crypto::sha256;
 use cbb_format::{Hash, NodeId, PublicKey, SigningKey};
 use cbb_platform::{Platform, WorkClass};
@@ -87,6 +88,7 @@ impl NodeKeys {
 }
 
 pub(super) fn register_handler(node: &Arc<Node>) {
+    super::archived_state::start(node);
     super::register(node, |node, ReadKeys| async move {
         let identity = node.identity.get();
         Ok(NodeKeys { key_seed: identity.key_seed, other_key_seeds: identity.other_key_seeds.clone() })
@@ -154,6 +156,8 @@ impl Backup {
         let backend = config.archive.create_backend(&config.data_directory, fleet.id)?;
         let Some(objects) = EncryptedObjects::new(platform.clone(), backend, &fleet.secret_seed, move || archive_id)
         else {
+            // The nodes would otherwise wait for that archive.
+            self.state.archive_id = None;
             return Ok(Vec::new());
         };
         let get_position = |state: &ControlState| (state.state_archive.reserved_number, state.version);
@@ -168,7 +172,13 @@ impl Backup {
     }
 
     fn replace_state(&mut self, ArchivedState { time, mut state, .. }: ArchivedState) -> Result<(), CommandError> {
-        state.rewind_log(&self.state);
+        // The backup of a cluster that was rolled back has changes that the archive lacks.
+        for _ in 0..RECOVERY_PASS_COUNT {
+            for command in state.list_recovery_commands(&self.state) {
+                // Where the two conflict, the archive's state stands.
+                let _ = state.apply_at(state.version, command);
+            }
+        }
         (self.time, self.state) = (time, state);
         // The archive has no node's key. Each machine derives the same new one for a node that has
         // joined or replaced its key since the backup.

@@ -83,3 +83,13 @@ pub trait ColdTier: Send + Sync {
     /// Imports the new catalogue entries, and all entries of the shards of `restarted_robots`.
     async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError>;
 }
+
+impl crate::Store {
+    /// Imports the new entries of a shared archive's catalogue. If every disk is old, no peer knows of them.
+    pub async fn import_shared_catalog(&self) -> Result<(), StoreError> {
+        match self.reader.cold.get_tier() {
+            Ok(tier) if tier.is_shared() => tier.import_catalog(&[]).await,
+            _ => Ok(()),
+        }
+    }
+}
