@@ -37,7 +37,11 @@ pub(super) async fn check_same_archive(node: &Node, objects: &EncryptedObjects) 
     let mut peers = BTreeSet::from_iter(state.shards.iter_node(node.id).flat_map(|shard| shard.replicas));
     peers.retain(|peer| *peer != node.id && node.control.is_node_live(*peer));
     let request = FindProbe(format!("probe/{}-{:016x}", node.id, node.platform.generate_random::<u64>()));
-    objects.write(request.0.clone(), Vec::new()).await?;
+    if let Err(error) = objects.write(request.0.clone(), Vec::new()).await {
+        // Each upload of the pass is verified by itself, and reports its own failure.
+        tracing::warn!(%error, "cannot write a probe to the archive");
+        peers.clear();
+    }
     let replies =
         join_all(Vec::from_iter(peers.iter().map(|peer| node.mesh.call(*peer, &request, PEER_TIMEOUT)))).await;
     if let Err(error) = objects.delete(&request.0).await {
