@@ -115,6 +115,11 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         }
     }
 
+    /// Returns the number of bytes that are not written yet.
+    pub fn get_queued_length(&self) -> usize {
+        self.queue.iter().map(Bytes::len).sum::<usize>() + self.tail.len()
+    }
+
     fn enqueue_tail(&mut self) {
         if !self.tail.is_empty() {
             self.queue.push_back(self.tail.split().freeze());

@@ -10,8 +10,9 @@ use cbb_control_state::Robot;
 use cbb_format::{Finding, FindingKind, PublicKey, RobotId, SiteId};
 use cbb_platform::{EventLoopKind, Permit, WorkClass};
 use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
-use cbb_protocol::{Frame, RobotConnection};
+use cbb_protocol::{Frame, FrameReader, RobotConnection};
 use futures::FutureExt;
+use tokio::io::AsyncRead;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -107,6 +108,20 @@ async fn authenticate(
             format!("the robot belongs to fleet {fleet}, not {}", state.fleet.id),
         )),
         _ => Err(create_error(io::ErrorKind::InvalidData, "the first message must be Hello".to_owned())),
+    }
+}
+
+/// Reads a frame that can take longer than [`IDLE_TIMEOUT`], and sets `has_received` while its bytes arrive.
+async fn read_large_frame(
+    reader: &mut FrameReader<impl AsyncRead + Unpin>,
+    has_received: &AtomicBool,
+) -> io::Result<Frame> {
+    loop {
+        let received_length = reader.get_received_length();
+        if let Ok(result) = tokio::time::timeout(IDLE_TIMEOUT / 4, reader.read_frame()).await {
+            return result;
+        }
+        has_received.fetch_or(reader.get_received_length() > received_length, Ordering::Relaxed);
     }
 }
 
@@ -270,17 +285,6 @@ impl Connection {
         }
     }
 
-    /// Reads a frame that can take longer than [`IDLE_TIMEOUT`], and tells `detect_silence` of its progress.
-    async fn read_large_frame(&self, reader: &mut Reader) -> io::Result<Frame> {
-        loop {
-            let received_length = reader.get_received_length();
-            if let Ok(result) = tokio::time::timeout(IDLE_TIMEOUT / 4, reader.read_frame()).await {
-                return result;
-            }
-            self.has_received.fetch_or(reader.get_received_length() > received_length, Ordering::Relaxed);
-        }
-    }
-
     async fn read_messages(&self, reader: &mut Reader) -> io::Result<Infallible> {
         let Self { context, session, .. } = self;
         let mut hole_checker = HoleChecker::default();
@@ -293,7 +297,7 @@ impl Connection {
             self.has_received.store(true, Ordering::Relaxed);
             let frame = match reader.read_frame().now_or_never() {
                 Some(frame) => frame?,
-                None => self.read_large_frame(reader).await?,
+                None => read_large_frame(reader, &self.has_received).await?,
             };
             self.has_received.store(true, Ordering::Relaxed);
             match frame.decode()? {
@@ -375,5 +379,31 @@ impl Context {
     /// The retry time is random, so that refused robots do not return together.
     pub(super) fn create_unavailable_refusal(&self, cause: String) -> Refusal {
         Refusal::Unavailable { cause, retry_after_ms: 100 + self.platform.generate_random::<u32>() % 200 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_frame_counts_as_activity_until_it_stalls() {
+        let (input, mut output) = tokio::io::duplex(64);
+        let (mut reader, has_received) = (FrameReader::new(input, 100), AtomicBool::new(false));
+        output.write_all(&100_u64.to_le_bytes()).await.unwrap();
+        let write_slowly = async {
+            for bytes in [&b"a"[..], b"b", b""] {
+                output.write_all(bytes).await.unwrap();
+                tokio::time::sleep(IDLE_TIMEOUT).await;
+                assert_eq!(has_received.swap(false, Ordering::Relaxed), !bytes.is_empty());
+            }
+        };
+        tokio::select! {
+            biased;
+            result = read_large_frame(&mut reader, &has_received) => panic!("unexpected {result:?}"),
+            () = write_slowly => {}
+        }
     }
 }

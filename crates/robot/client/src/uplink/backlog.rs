@@ -155,6 +155,7 @@ impl BacklogLane {
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         loop {
             let now = Instant::now();
+            session.link.count_sent_bytes(shared);
             let link = &session.link;
             let credit_bytes = session.credit_bytes.saturating_sub(link.get_unanswered_bytes());
             let can_send =

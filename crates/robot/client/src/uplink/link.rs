@@ -44,6 +44,8 @@ pub(super) struct Link {
     /// When the last segment was completely written, or `None` while one is being written.
     pub segments_written_at: Option<Instant>,
     sent_count: u64,
+    /// The bytes of queued segments that the status does not count as sent yet.
+    uncounted_bytes: usize,
     pub unanswered: VecDeque<SentSegment>,
     /// Since when the node has been silent although it owes an answer.
     pub silent_since: Option<Instant>,
@@ -77,6 +79,7 @@ impl Link {
             is_flushed: true,
             segments_written_at: Some(now),
             sent_count: 0,
+            uncounted_bytes: 0,
             unanswered: VecDeque::new(),
             // A node answers `Hello`.
             silent_since: Some(now),
@@ -110,7 +113,7 @@ impl Link {
             let (bytes, key_id) = reseal_segment(shared, bytes);
             let (first_index, byte_count) = (self.sent_count, bytes.len());
             shared.observer.intercept_segment(bytes, self.lane, &mut |bytes| {
-                shared.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                self.uncounted_bytes += bytes.len();
                 self.writer.queue_frame(&RobotMessage::Segment { is_expedited }, Some(bytes));
                 self.sent_count += 1;
             });
@@ -127,7 +130,16 @@ impl Link {
             });
         }
         (self.is_flushed, self.segments_written_at) = (false, None);
+        self.count_sent_bytes(shared);
         self.silent_since.get_or_insert(now);
+    }
+
+    /// Adds the queued segments to the status, except the part that still waits for the pacer.
+    pub fn count_sent_bytes(&mut self, shared: &Shared) {
+        let paced_bytes = if self.lane == Lane::Backlog { self.writer.get_queued_length() } else { 0 };
+        let byte_count = self.uncounted_bytes.saturating_sub(paced_bytes);
+        self.uncounted_bytes -= byte_count;
+        shared.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 
     pub fn get_throttle_interval(&self) -> Duration {

@@ -195,6 +195,7 @@ async fn sends_a_large_event_once_within_the_limit_and_lets_urgent_ones_pass() {
         robot.set_upload_paused(is_backlog);
         let large = (robot.record(&create_event(&generate_payload(1, 3_000_000))).unwrap(), Instant::now());
         sleep(5 * SECOND).await;
+        assert!(robot.get_status().sent_bytes < 500_000);
         robot.set_upload_paused(false);
         let urgent = (robot.record(&cbb_client::Event { urgent: true, ..create_event(b"") }).unwrap(), Instant::now());
         assert!(robot.shutdown(200 * SECOND).await.unwrap(), "{:?}", robot.get_status());
