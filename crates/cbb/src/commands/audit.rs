@@ -2,6 +2,7 @@
 
 use cbb_api::Request;
 use cbb_api::audit::{AUDIT_PATH, AuditEntryInfo, AuditList, DEFAULT_AUDIT_LIMIT};
+use futures::future::join_all;
 
 use crate::context::Context;
 use crate::exit::{CommandResult, ExitStatus};
@@ -48,7 +49,16 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         .with_parameter("action", arguments.action)
         .with_parameter("site", arguments.site)
         .with_parameter("limit", Some(arguments.limit));
-    let list: AuditList = context.create_client()?.fetch_json(&request).await?;
+    let client = context.create_client()?;
+    let mut list: AuditList = client.fetch_json(&request).await?;
+    if !list.unreachable_nodes.is_empty() {
+        // This client may reach a node that is cut off from its peers.
+        let request = request.with_parameter("local", Some(true));
+        let fetch_list = async |index| client.with_single_endpoint(index).fetch_json(&request).await;
+        for local_list in join_all((0..client.endpoint_count()).map(fetch_list)).await.into_iter().flatten() {
+            list.merge_local_list(local_list, arguments.limit);
+        }
+    }
     match arguments.format {
         ListFormat::Json => print_json(&list)?,
         ListFormat::Table => print_table(

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use serde_json::Value;
 
 use crate::harness::{TestCluster, list_field, wait_until};
+use crate::node_faults::{FAULT_SETTING, cut_links, set_faults};
 
 const SELECTION: &str = "--site plant --from 2027-01-01T00:00:00Z --to 2027-01-01T00:00:30Z";
 const START: &str = "cluster start --data-dir cluster";
@@ -66,6 +67,10 @@ async fn records_who_queried_and_exported_also_without_a_raft_majority() {
     assert!(copies.contains(&original), "an entry was committed with one copy");
     cluster.nodes.kill_node(0).await.unwrap();
     std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(0)).unwrap();
+    let output = cluster.run("audit --format json").await.assert_error(3, "node-1 did not answer");
+    assert_eq!(serde_json::from_str::<Value>(&output.stdout).unwrap()["entries"], entries);
+    assert_eq!(output.stderr.lines().count(), 1, "{output:?}");
+    cluster.run(START).await.assert_success();
     assert_eq!(wait_until_committed(&cluster).await, entries);
 
     let newest = cluster.run("audit --limit 2 --format json").await.parse_json();
@@ -119,4 +124,99 @@ async fn edit_removal_or_truncation_of_every_copy_is_evident() {
         let output = cluster.run("audit").await.assert_error(3, "no reachable node has an intact copy");
         assert!(!output.stdout.contains("public"));
     }
+}
+
+#[tokio::test]
+async fn scrub_repairs_each_copy_before_the_next_is_damaged() {
+    let cluster = TestCluster::start().await;
+    let (paths, text) = record_chain(&cluster).await;
+    for (index, path) in paths.iter().enumerate() {
+        // A listing brings the node's committed heads up to date.
+        cluster.nodes.client().with_single_endpoint(index).get_json::<Value>("/v1/audit").await.unwrap();
+        std::fs::write(path, text.replace("secret", "public")).unwrap();
+        cluster.run("scrub").await.assert_success();
+        assert!(std::fs::read_to_string(path).unwrap().starts_with(&text));
+    }
+    assert!(wait_until_committed(&cluster).await.to_string().contains("secret"));
+}
+
+async fn replace_disk(cluster: &TestCluster, index: usize) {
+    cluster.nodes.kill_node(index).await.unwrap();
+    std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(index)).unwrap();
+    (0..3).for_each(|index| set_faults(cluster, index, Default::default()));
+    cluster.nodes.start_node(index).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+}
+
+#[tokio::test]
+async fn node_with_a_new_disk_is_up_only_when_it_has_every_chain() {
+    let cluster = TestCluster::start().await;
+    // A denial records its route, so long ones fill many chains.
+    let token = cluster.run("token create-join").await.assert_success().stdout;
+    let token = cbb_api::ClientConfig::from_invitation(&token).unwrap().token.unwrap();
+    let (address, path) = (crate::http::get_loopback_address(&cluster, 0), format!("/v1/{}", "x".repeat(60_000)));
+    for _ in 0..180 {
+        assert_eq!(
+            crate::http::send_request(address, cbb_api::Method::GET, &path, token.expose_text(), "").await.0,
+            401
+        );
+    }
+    let entries = wait_until_committed(&cluster).await;
+    for index in 0..3 {
+        replace_disk(&cluster, index).await;
+        let directory = cluster.nodes.get_node_data_directory(index);
+        assert!(
+            list_field(&entries, "chain").iter().all(|chain| directory.join(format!("audit/{chain}.log")).exists())
+        );
+    }
+    assert_eq!(list_field(&wait_until_committed(&cluster).await, "hash"), list_field(&entries, "hash"));
+}
+
+/// Returns a cluster whose first node is cut off from its peers, and has the only entry of a query.
+async fn query_isolated_node() -> TestCluster {
+    let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
+    let client = cluster.nodes.client().with_single_endpoint(0);
+    // This brings the node's registry up to date.
+    client.get_json::<Value>("/v1/audit").await.unwrap();
+    cut_links(&cluster, 0, &[1, 2]);
+    wait_until("the node reaches no peer", async || {
+        client.get_json::<Value>("/v1/audit").await.ok()?["problems"]
+            .to_string()
+            .contains("node-2, node-3")
+            .then_some(())
+    })
+    .await;
+    let selection = serde_json::json!({"site": "plant", "from": "2027-01-01T00:00:00Z", "to": "2027-01-01T00:00:30Z"});
+    client
+        .fetch_bytes(&cbb_api::Request::post("/v1/query", &serde_json::json!({"selection": selection})))
+        .await
+        .unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn entries_of_an_isolated_node_are_listed_or_the_node_is_named() {
+    let cluster = query_isolated_node().await;
+    wait_until("the majority takes a change", async || {
+        (cluster.run("site create depot").await.status == 0).then_some(())
+    })
+    .await;
+    let audit = cluster.run("audit --format json").await.parse_json();
+    let mut actions = list_field(&audit["entries"], "action");
+    actions.dedup();
+    assert_eq!(actions, ["site.create", "query", "site.create"]);
+    cluster.nodes.kill_node(0).await.unwrap();
+    cluster.run("audit").await.assert_error(3, "node-1 did not answer");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the audit log omits the query and reports no problem")]
+async fn known_issue_entry_of_an_isolated_node_is_lost_with_its_disk() {
+    let cluster = query_isolated_node().await;
+    replace_disk(&cluster, 0).await;
+    let output = cluster.run("audit --action query").await;
+    assert!(
+        output.status == 3 || output.stdout.contains("query"),
+        "the audit log omits the query and reports no problem"
+    );
 }

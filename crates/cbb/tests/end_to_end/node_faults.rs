@@ -12,6 +12,17 @@ pub fn set_faults(cluster: &TestCluster, index: usize, faults: NodeFaults) {
     faults.write_file(&cluster.nodes.get_node_config_path(index).with_file_name("faults.json")).unwrap();
 }
 
+/// Cuts the links between node `index` and each of `peer_indexes`, in place of their other faults.
+pub fn cut_links(cluster: &TestCluster, index: usize, peer_indexes: &[usize]) {
+    let cut_connections = |index, peer_indexes: &[usize]| {
+        let addresses = peer_indexes.iter().map(|peer| cluster.nodes.get_node_config(*peer).listen_address);
+        let cuts = addresses.map(|address| (address.to_string(), Default::default())).collect();
+        set_faults(cluster, index, NodeFaults { cuts, ..NodeFaults::default() });
+    };
+    cut_connections(index, peer_indexes);
+    peer_indexes.iter().for_each(|peer| cut_connections(*peer, &[index]));
+}
+
 /// Waits until node `index` reports a problem that contains `expected_text`.
 pub async fn wait_for_problem(cluster: &TestCluster, index: usize, expected_text: &str) {
     crate::harness::wait_until(expected_text, async || {

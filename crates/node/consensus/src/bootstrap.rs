@@ -58,7 +58,7 @@ async fn write_first_snapshot(
     if read_optional_file(platform, &snapshot_path).await?.is_some() {
         return Err(ControlError::AlreadyInitialized(directory.to_owned()));
     }
-    let health = ClusterHealth { live: state.nodes.iter().map(|node| node.id).collect(), dead: BTreeSet::new() };
+    let health = ClusterHealth { live: state.nodes.iter().map(|node| node.id).collect(), ..Default::default() };
     let voters = choose_voters(&state, &health, &BTreeSet::new());
     if voters.is_empty() {
         return Err(CommandError::invalid("initial state", "it has no active node").into());

@@ -67,7 +67,7 @@ pub struct ControlStatus {
     pub awaited_peers: Vec<NodeId>,
     /// The findings in the node's outbox.
     pub pending_finding_count: usize,
-    /// Whether the last write to the control directory failed.
+    /// Whether the last write to the control directory failed, or the current one hangs.
     pub is_disk_failing: bool,
     /// Why Raft has stopped on the node. Its state then no longer changes.
     pub stop_reason: Option<String>,
@@ -144,6 +144,7 @@ impl Control {
             outbox,
             liveness: Default::default(),
             serving_check: Default::default(),
+            store_check: Default::default(),
             proposals: Default::default(),
             snapshot_download: Default::default(),
             stats: Default::default(),
@@ -204,6 +205,16 @@ impl Control {
     /// Lets this node receive shards while `is_serving` holds. Only the first call counts.
     pub fn set_serving_check(&self, is_serving: impl Fn() -> bool + Send + Sync + 'static) {
         self.member.serving_check.get_or_init(|| Box::new(is_serving));
+    }
+
+    /// Tells the peers that this node cannot store records while `is_unwritable` holds. Only the first call counts.
+    pub fn set_store_check(&self, is_unwritable: impl Fn() -> bool + Send + Sync + 'static) {
+        self.member.store_check.get_or_init(|| Box::new(is_unwritable));
+    }
+
+    /// Whether `node`, which is this node or shares a shard with it, reports a full, failed or hung disk.
+    pub fn is_node_unwritable(&self, node: NodeId) -> bool {
+        self.member.is_node_unwritable(node)
     }
 
     /// Returns the id of this node.
@@ -275,9 +286,12 @@ impl Control {
     }
 
     /// Records `finding` unless it is known or over the quota. Returns when it is durable on this
-    /// node, which needs no majority.
+    /// node and, if there is no leader to commit it, on a reachable peer.
     pub async fn report_finding(&self, finding: Finding) -> Result<(), ControlError> {
         self.member.queue_finding(finding);
+        if !self.member.has_leader() {
+            self.member.replicate_findings().await;
+        }
         self.member.sync_outbox().await
     }
 

@@ -11,6 +11,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout;
 
 use crate::ControlError;
 use crate::encoding::{Frame, append_frame, read_optional_file, replace_file};
@@ -19,6 +20,8 @@ use crate::encoding::{Frame, append_frame, read_optional_file, replace_file};
 const COMPACTION_SLACK_BYTES: u64 = 4 << 20;
 /// The pause before another attempt to write to a failing disk.
 pub(crate) const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A disk on which one write takes longer than this counts as failing until the write ends.
+const HUNG_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A value that can be rebuilt from a sequence of records.
 pub(crate) trait JournalState: Default + Send + 'static {
@@ -124,7 +127,7 @@ impl<S: JournalState> Journal<S> {
         }
     }
 
-    /// Whether the last write failed.
+    /// Whether the last write failed, or the current one hangs.
     pub fn is_failing(&self) -> bool {
         self.is_failing.load(Ordering::Relaxed)
     }
@@ -145,8 +148,7 @@ impl<S: JournalState> Journal<S> {
 
     async fn write_until_error(&self) -> io::Result<std::convert::Infallible> {
         loop {
-            let (file, mut length) = self.rewrite().await?;
-            self.is_failing.store(false, Ordering::Relaxed);
+            let (file, mut length) = self.watch_write(self.rewrite()).await?;
             let max_length = 2 * length + COMPACTION_SLACK_BYTES;
             while length <= max_length {
                 self.has_work.notified().await;
@@ -158,11 +160,25 @@ impl<S: JournalState> Journal<S> {
                     let (file, offset) = (file.clone(), length);
                     length += bytes.len() as u64;
                     let job = move || file.write_all_at(&bytes, offset).and_then(|()| file.sync());
-                    self.platform.run_blocking(WorkClass::Disk, job).await?;
+                    self.watch_write(self.platform.run_blocking(WorkClass::Disk, job)).await?;
                 }
                 self.run_callbacks(callback_count);
             }
         }
+    }
+
+    /// Awaits `write`, sets `is_failing` while it hangs, and clears it when it succeeds.
+    async fn watch_write<T>(&self, write: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let mut write = std::pin::pin!(write);
+        let result = match timeout(HUNG_WRITE_TIMEOUT, &mut write).await {
+            Ok(result) => result,
+            Err(_) => {
+                tracing::error!(path = %self.path.display(), "a write has taken over {HUNG_WRITE_TIMEOUT:?}");
+                self.is_failing.store(true, Ordering::Relaxed);
+                write.await
+            }
+        };
+        result.inspect(|_| self.is_failing.store(false, Ordering::Relaxed))
     }
 
     async fn rewrite(&self) -> io::Result<(Arc<dyn File>, u64)> {

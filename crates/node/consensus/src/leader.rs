@@ -55,6 +55,7 @@ impl Tenure {
         ClusterHealth {
             live: nodes().filter(|node| *node == member.id || member.liveness.has_heard_recently(*node)).collect(),
             dead: nodes().filter(|node| self.get_silence(member, *node) > grace).collect(),
+            unwritable: nodes().filter(|node| member.is_node_unwritable(*node)).collect(),
         }
     }
 }
@@ -103,9 +104,11 @@ impl Member {
         let mut commands = Vec::new();
         for node in state.nodes.iter_members() {
             let is_live = health.live.contains(&node.id);
-            if is_live && node.down_since.is_some() {
+            // Enrolment places new shards on a node that is marked down only if there is no other.
+            let is_unwritable = health.unwritable.contains(&node.id);
+            if is_live && !is_unwritable && node.down_since.is_some() {
                 commands.push(Command::SetNodeDown { node: node.id, down_since: None });
-            } else if node.down_since.is_none() && tenure.get_silence(self, node.id) > DOWN_TIMEOUT {
+            } else if node.down_since.is_none() && (is_unwritable || tenure.get_silence(self, node.id) > DOWN_TIMEOUT) {
                 let down_since = Some(time.saturating_sub(DOWN_TIMEOUT.as_nanos() as i64));
                 commands.push(Command::SetNodeDown { node: node.id, down_since });
             }

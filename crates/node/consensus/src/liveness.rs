@@ -106,6 +106,14 @@ impl Member {
         }
     }
 
+    /// Whether `node` could not write at its last ping.
+    pub fn is_node_unwritable(&self, node: NodeId) -> bool {
+        match node == self.id {
+            true => self.is_unwritable(),
+            false => self.liveness.0.lock().last_pings.get(&node).is_some_and(|ping| ping.is_unwritable),
+        }
+    }
+
     /// Pings the leader and the shard peers, with at most one ping in flight to each.
     pub async fn ping_peers(self: Arc<Self>) {
         let mut ticks = tokio::time::interval(PING_INTERVAL);
@@ -144,7 +152,8 @@ impl Member {
             for node in peers.into_iter().filter(|node| awaited.insert(*node)) {
                 // The leader must not hand a vote to a node that has yet to fetch the log.
                 let can_vote = self.gate.check_open().is_ok() && self.has_caught_up();
-                let ping = Ping { can_vote, is_serving: self.is_serving(), vote: self.log.lock().vote };
+                let (is_serving, is_unwritable) = (self.is_serving(), self.is_unwritable());
+                let ping = Ping { can_vote, is_serving, is_unwritable, vote: self.log.lock().vote };
                 let ping = self.call(node, ping, LIVENESS_TIMEOUT);
                 // `call` records the contact if the ping succeeds.
                 pings.push(async move { (node, ping.await) });

@@ -40,6 +40,7 @@ pub(crate) struct Member {
     pub outbox: Arc<Journal<Outbox>>,
     pub liveness: Liveness,
     pub serving_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    pub store_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub proposals: ProposalQueue,
     /// Held while a peer's snapshot is downloaded and installed.
     pub snapshot_download: tokio::sync::Mutex<()>,
@@ -54,6 +55,11 @@ impl Member {
     /// Whether this node would answer for a shard from the moment that it receives it.
     pub fn is_serving(&self) -> bool {
         self.serving_check.get().is_some_and(|check| check())
+    }
+
+    /// Whether this node's disk is full, has failed or hangs.
+    pub fn is_unwritable(&self) -> bool {
+        self.log.is_failing() || self.store_check.get().is_some_and(|check| check())
     }
 
     /// Returns the last known leader, which may be down.
@@ -189,6 +195,9 @@ impl Member {
                     // A finding leaves the outbox only after the state has it, so read in this order.
                     let findings = self.outbox.lock().list_findings(robot);
                     respond::<ReadOutbox>(Ok((self.get_state().version, findings)))
+                }
+                Request::StoreFindings(StoreFindings(findings)) => {
+                    respond::<StoreFindings>(self.store_findings(findings).await.map_err(RpcError::new))
                 }
                 Request::LossDeclaration(declaration) => {
                     self.save_loss_declaration(declaration).await;

@@ -86,6 +86,7 @@ define_requests! {
     LossDeclaration => (),
     ReadLastIndex => u64,
     StoreAnnouncement => Option<bool>,
+    StoreFindings => (),
 }
 
 /// Raft's AppendEntries.
@@ -171,6 +172,7 @@ pub(crate) struct ReadLastIndex;
 pub(crate) struct Ping {
     pub can_vote: bool,
     pub is_serving: bool,
+    pub is_unwritable: bool,
     pub vote: Option<Vote>,
 }
 
@@ -185,3 +187,7 @@ pub(crate) struct ReadOutbox {
 pub(crate) struct StoreAnnouncement {
     pub version: u64,
 }
+
+/// Asks the receiver to keep these findings durably until the control state has them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoreFindings(pub Vec<Finding>);

@@ -58,9 +58,9 @@ impl Member {
         true
     }
 
-    /// Returns whether this node is serving, if its durable state reaches `version` in time.
+    /// Returns whether this node is serving and can write, if its durable state reaches `version` in time.
     pub async fn store_announcement(&self, version: u64) -> Option<bool> {
         tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, self.store.wait_for_version(version)).await.ok()?;
-        Some(self.is_serving())
+        Some(self.is_serving() && !self.is_unwritable())
     }
 }

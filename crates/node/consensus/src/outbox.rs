@@ -1,7 +1,7 @@
 //! What a node must record even without a majority: findings, and declarations that a peer is lost.
 //! Both are durable on the node at once, and are proposed until the control state has them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,12 +11,13 @@ use cbb_control_state::{
 };
 use cbb_format::{Finding, FindingId, FindingKind, NodeId, RobotId};
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::journal::JournalState;
 use crate::member::Member;
-use crate::messages::{Probe, ReadOutbox};
+use crate::messages::{Probe, ReadOutbox, StoreFindings};
 use crate::{ControlError, FindingList};
 
 /// The name of the outbox's file in the control directory.
@@ -26,11 +27,16 @@ const PENDING_FINDING_SOFT_LIMIT: usize = 16_384;
 /// The most findings in one round of proposals or in one response.
 const MAX_FINDINGS_PER_MESSAGE: usize = 1024;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(100);
+/// Findings whose proposal takes longer are sent to peers, because the leader may have lost its majority.
+const COMMIT_TIMEOUT: Duration = Duration::from_millis(250);
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a report waits for a failing disk. The finding is still proposed from memory.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many nodes an operator's request contacts at a time.
 const MAX_CONCURRENT_PEERS: usize = 64;
+
+/// How many peers are asked to store a pending finding.
+const FINDING_PEER_COUNT: usize = 2;
 
 /// An operator's statement that a node's data is gone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +70,8 @@ pub(crate) enum OutboxRecord {
 #[derive(Default)]
 pub(crate) struct Outbox {
     findings: BTreeMap<FindingId, Finding>,
+    /// The pending findings that a peer has stored too. It is not saved.
+    replicated_ids: BTreeSet<FindingId>,
     finding_counts: BTreeMap<(Option<RobotId>, FindingKind), u64>,
     declarations: BTreeMap<NodeId, LossDeclaration>,
 }
@@ -104,6 +112,7 @@ impl JournalState for Outbox {
                 }
             }
             OutboxRecord::RemoveFinding(id) => {
+                self.replicated_ids.remove(&id);
                 if let Some(finding) = self.findings.remove(&id) {
                     *self.finding_counts.entry((finding.robot, finding.kind)).or_default() -= 1;
                 }
@@ -140,6 +149,39 @@ impl Member {
         self.outbox.append(OutboxRecord::AddFinding(finding));
     }
 
+    /// Makes the pending findings of a peer durable on this node.
+    pub async fn store_findings(&self, findings: Vec<Finding>) -> Result<(), ControlError> {
+        for finding in findings {
+            let is_pending = self.outbox.lock().findings.contains_key(&finding.get_report_id());
+            if !is_pending && !self.get_state().findings.contains(&finding) && self.outbox.lock().has_room_for(&finding)
+            {
+                self.outbox.append(OutboxRecord::AddFinding(finding));
+            }
+        }
+        self.sync_outbox().await
+    }
+
+    /// Sends live peers the pending findings that none has stored, and waits briefly until one has.
+    pub async fn replicate_findings(&self) {
+        let findings: Vec<Finding> = {
+            let outbox = self.outbox.lock();
+            let unreplicated = outbox.findings.iter().filter(|(id, _)| !outbox.replicated_ids.contains(id));
+            unreplicated.map(|(_, finding)| finding.clone()).take(MAX_FINDINGS_PER_MESSAGE).collect()
+        };
+        if findings.is_empty() {
+            return;
+        }
+        let mut peers = Vec::from_iter(self.get_state().nodes.iter_members().map(|node| node.id));
+        peers.retain(|node| *node != self.id && self.liveness.has_heard_recently(*node));
+        peers.sort_by_cached_key(|node| self.is_node_unwritable(*node));
+        peers.truncate(FINDING_PEER_COUNT);
+        let calls = peers.into_iter().map(|node| self.call(node, StoreFindings(findings.clone()), PEER_TIMEOUT));
+        if FuturesUnordered::from_iter(calls).any(|result| std::future::ready(result.is_ok())).await {
+            let Outbox { findings: pending, replicated_ids, .. } = &mut *self.outbox.lock();
+            replicated_ids.extend(findings.iter().map(Finding::get_report_id).filter(|id| pending.contains_key(id)));
+        }
+    }
+
     pub async fn sync_outbox(&self) -> Result<(), ControlError> {
         let result = tokio::time::timeout(SYNC_TIMEOUT, self.outbox.sync()).await;
         result.map_err(|_| ControlError::storage(OUTBOX_FILE_NAME, format!("no sync within {SYNC_TIMEOUT:?}")))
@@ -169,9 +211,16 @@ impl Member {
                 (Command::ReportFinding(Box::new(finding)), removal)
             }));
             if !self.has_leader() {
+                self.replicate_findings().await;
                 continue;
             }
-            let results = join_all(pending.iter().map(|(command, _)| self.proposals.submit(command))).await;
+            let mut proposals = join_all(pending.iter().map(|(command, _)| self.proposals.submit(command)));
+            let results = loop {
+                match tokio::time::timeout(COMMIT_TIMEOUT, &mut proposals).await {
+                    Ok(results) => break results,
+                    Err(_) => self.replicate_findings().await,
+                }
+            };
             for ((_, removal), result) in pending.into_iter().zip(results) {
                 if matches!(result, Ok(_) | Err(ControlError::Refused(_))) {
                     self.outbox.append(removal);

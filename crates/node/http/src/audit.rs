@@ -1,8 +1,10 @@
 //! The audit log.
 
 use axum::extract::State;
+use axum::response::IntoResponse;
 use cbb_api::access::Permission;
 use cbb_api::audit::{AuditFilter, AuditList, DEFAULT_AUDIT_LIMIT, MAX_AUDIT_LIMIT};
+use cbb_api::degradation::Degradation;
 use cbb_server::audit::AuditQuery;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -31,7 +33,7 @@ async fn list_audit_entries(
     State(state): State<AppState>,
     principal: Principal,
     Query(filter): Query<AuditFilter>,
-) -> Result<Json<AuditList>, HttpError> {
+) -> Result<impl IntoResponse, HttpError> {
     principal.authorize_any_site(Permission::ReadAudit)?;
     if let Some(site) = &filter.site {
         principal.authorize_site(Permission::ReadAudit, site)?;
@@ -46,6 +48,9 @@ async fn list_audit_entries(
         return Err(HttpError::invalid_input(format!("limit is {limit}; expected 1 to {MAX_AUDIT_LIMIT}")));
     }
     let sites = filter.site.map_or(principal.sites, |site| [site].into());
-    let query = AuditQuery { times, user: filter.user, action: filter.action, sites, limit };
-    Ok(Json(state.node.audit.list_entries(&query).await))
+    let query = AuditQuery { times, user: filter.user, action: filter.action, sites, limit, is_local: filter.local };
+    let (list, registry) = (state.node.audit.list_entries(&query).await, state.node.control.get_state());
+    let has_quorum = list.unreachable_nodes.len() * 2 < registry.nodes.count_members();
+    let degradation = Degradation { has_quorum, registry_version: registry.registry_version };
+    Ok(((!list.problems.is_empty()).then(|| degradation.to_headers()), Json(list)))
 }

@@ -97,13 +97,14 @@ impl Replica {
         self.0.can_join_shards()
     }
 
-    /// Whether this node is the first live replica of `shard`, which does its deferred work. Two
-    /// nodes can believe this at the same time, so that work must be idempotent.
+    /// Whether this node is the first live replica of `shard` that can write, or the first live one if none can.
+    /// It does the deferred work. Two nodes can believe this at the same time, so that work must be idempotent.
     pub fn is_primary(&self, shard: ShardId) -> bool {
         let Context { control, node_id, .. } = &*self.0;
         let state = control.get_state();
-        let mut replicas = state.shards.get(shard).into_iter().flat_map(|shard| shard.replicas);
-        replicas.find(|node| node == node_id || control.is_node_live(*node)) == Some(*node_id)
+        let replicas = state.shards.get(shard).into_iter().flat_map(|shard| shard.replicas);
+        let live_replicas = replicas.filter(|node| control.is_node_live(*node));
+        live_replicas.min_by_key(|node| control.is_node_unwritable(*node)) == Some(*node_id)
     }
 
     /// Saves records that a node has verified before. This node need not be one of their replicas.

@@ -10,7 +10,7 @@ use cbb_protocol::Mesh;
 use cbb_query::QueryEngine;
 use cbb_replica::{NodeClock, Replica};
 use cbb_stitch::{Stitcher, StitcherOptions};
-use cbb_storage::Store;
+use cbb_storage::{DiskHealth, Store};
 use cbb_transparency::Transparency;
 
 use crate::attestation_client::AttestationClient;
@@ -181,6 +181,10 @@ impl Node {
         crate::history::connect_node(&node);
         let weak_node = Arc::downgrade(&node);
         node.control.set_serving_check(move || weak_node.upgrade().is_some_and(|node| node.replica.can_join_shards()));
+        let weak_node = Arc::downgrade(&node);
+        node.control.set_store_check(move || {
+            weak_node.upgrade().is_some_and(|node| node.store.get_health() != DiskHealth::Healthy)
+        });
         Ok(node)
     }
 
@@ -202,6 +206,7 @@ impl Node {
         status.can_vote
             && !awaits_voters
             && status.leader.is_some()
+            && self.audit.count_missing_chains().is_some()
             && self.replica.get_status().recovering_shards.is_empty()
     }
 

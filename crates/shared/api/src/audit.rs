@@ -27,6 +27,9 @@ pub struct AuditFilter {
     pub site: Option<String>,
     /// How many of the newest matching entries to return.
     pub limit: Option<usize>,
+    /// Only the entries that the answering node wrote.
+    #[serde(default)]
+    pub local: bool,
 }
 
 /// One recorded request. It is written before the act, which may then have failed.
@@ -64,6 +67,39 @@ pub struct AuditList {
     pub entries: Vec<AuditEntryInfo>,
     /// Whether older entries may match too, beyond `limit`.
     pub truncated: bool,
-    /// Why entries may be missing: each names a chain without an intact copy, or too many unreachable nodes.
+    /// Why entries may be missing: each names a chain without an intact copy, or unreachable nodes.
     pub problems: Vec<String>,
+    /// The node that answered.
+    pub node: String,
+    /// The nodes that it did not reach. Each can have written entries of which it has the only copy.
+    pub unreachable_nodes: Vec<String>,
+}
+
+impl AuditList {
+    /// Replaces `unreachable_nodes`, and the problem that names them.
+    pub fn set_unreachable_nodes(&mut self, names: Vec<String>) {
+        let describe = |names: &[String]| {
+            format!("{} did not answer, and may hold the only copies of recent entries", names.join(", "))
+        };
+        self.problems.retain(|problem| *problem != describe(&self.unreachable_nodes));
+        self.problems.extend((!names.is_empty()).then(|| describe(&names)));
+        self.unreachable_nodes = names;
+    }
+
+    /// Adds `local_list`, the answer to the same filter with `local`, if it is that of an unreachable node.
+    pub fn merge_local_list(&mut self, local_list: Self, limit: usize) {
+        let (reached, others): (Vec<_>, _) =
+            self.unreachable_nodes.iter().cloned().partition(|name| *name == local_list.node);
+        if reached.is_empty() {
+            return;
+        }
+        if local_list.problems.iter().all(|it| self.problems.contains(it)) && local_list.unreachable_nodes.is_empty() {
+            self.set_unreachable_nodes(others);
+        }
+        self.entries.extend(local_list.entries);
+        self.entries.sort_by_cached_key(|it| (it.time.parse::<jiff::Timestamp>().ok(), it.chain.clone(), it.sequence));
+        self.entries.dedup_by(|entry, previous| entry.hash == previous.hash);
+        self.truncated |= local_list.truncated || self.entries.len() > limit;
+        self.entries.drain(..self.entries.len().saturating_sub(limit));
+    }
 }

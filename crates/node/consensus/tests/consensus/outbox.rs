@@ -86,3 +86,25 @@ async fn flood_of_one_kind_hides_no_other_finding() {
     assert_eq!(cluster.assert_convergence().await.findings.len() as u64, MAX_FINDINGS_PER_ROBOT_AND_KIND + 2);
     assert_eq!(control.get_stats().findings_suppressed.load(Ordering::Relaxed), 50);
 }
+
+#[tokio::test(start_paused = true)]
+async fn finding_without_a_majority_survives_the_disk_of_its_reporter() {
+    for is_isolated_at_first in [false, true] {
+        let mut cluster = Cluster::start(5, 1).await;
+        (3..=5).for_each(|id| cluster.crash_node(id));
+        if is_isolated_at_first {
+            cluster.isolate_node(1);
+        }
+        sleep_seconds(5).await;
+        cluster.get_control(1).report_finding(build_finding(FindingKind::Fork, 7, 0)).await.unwrap();
+        if is_isolated_at_first {
+            cluster.heal_network();
+            sleep_seconds(5).await;
+        }
+        cluster.restart_with_disk(1, Default::default());
+        (3..=5).for_each(|id| cluster.start_node(id));
+        sleep_seconds(15).await;
+        let list = cluster.get_control(5).list_findings(None).await;
+        assert_eq!(list.recorded.len(), 1, "is_isolated_at_first={is_isolated_at_first}: {list:?}");
+    }
+}

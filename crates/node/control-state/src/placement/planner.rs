@@ -22,6 +22,8 @@ pub struct ClusterHealth {
     pub live: BTreeSet<NodeId>,
     /// The nodes that have been silent for longer than the replacement grace period.
     pub dead: BTreeSet<NodeId>,
+    /// The nodes whose disk is full, has failed or hangs. They receive no shards, and complete no copy.
+    pub unwritable: BTreeSet<NodeId>,
 }
 
 /// Returns the next commands that bring `state` closer to three well placed replicas per shard and
@@ -80,7 +82,7 @@ impl Planner<'_> {
             !node.can_store(site) || nodes[..*index].iter().any(|other| other.failure_domain == node.failure_domain)
         });
         if let Some(source) = misplaced.map(|(_, node)| node.id)
-            && self.is_settled(shard)
+            && self.can_move_replica(shard, source)
             // Waiting for the best target moves each replica once.
             && let Some(target) = self.choose_target(shard, source, |_| true)
             && self.can_copy(target)
@@ -162,10 +164,21 @@ impl Planner<'_> {
             && shard.replicas.iter().all(|node| self.health.live.contains(node))
     }
 
+    /// Whether the replica on `source` may move. An unwritable one need not wait for copies that cannot complete.
+    fn can_move_replica(&self, shard: &Shard, source: NodeId) -> bool {
+        let ClusterHealth { live, unwritable, .. } = self.health;
+        let is_idle = |node| live.contains(node) && (shard.copied_by.contains(node) || unwritable.contains(node));
+        self.is_settled(shard)
+            || unwritable.contains(&source) && !self.changed.contains(&shard.id) && shard.replicas.iter().all(is_idle)
+    }
+
     fn choose_target(&self, shard: &Shard, source: NodeId, accept: impl Fn(&Node) -> bool) -> Option<NodeId> {
         let others: Vec<NodeId> = shard.replicas.into_iter().filter(|node| *node != source).collect();
         self.state.choose_node(self.state.sites.get(shard.site)?, &others, |node| {
-            node.id != source && self.health.live.contains(&node.id) && accept(node)
+            node.id != source
+                && self.health.live.contains(&node.id)
+                && !self.health.unwritable.contains(&node.id)
+                && accept(node)
         })
     }
 

@@ -16,6 +16,7 @@ fn assess_health(state: &ControlState, dead: &[NodeId]) -> ClusterHealth {
     ClusterHealth {
         live: state.nodes.iter_members().map(|node| node.id).filter(|id| !dead.contains(id)).collect(),
         dead,
+        ..Default::default()
     }
 }
 

@@ -16,12 +16,15 @@ use cbb_platform::{FileSystem, OpenMode, Platform, WorkClass};
 use cbb_protocol::{Mesh, Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, watch};
 
 use super::chain::VerifiedChain;
 
 /// The number of nodes that keep each chain.
 pub(super) const COPY_COUNT: usize = 3;
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the disk threads that appends occupy if the disk hangs.
+const MAX_CONCURRENT_APPENDS: usize = 8;
 const FILE_EXTENSION: &str = ".log";
 
 /// Asks a node to durably store `bytes` at `offset` of a chain. The response is its copy's length.
@@ -55,7 +58,8 @@ pub(super) struct ListUncommittedHeads;
 impl Rpc for ListUncommittedHeads {
     const METHOD: &'static str = "audit.list_uncommitted";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
-    type Response = Vec<AuditHead>;
+    /// `None` if the node has not read its files yet.
+    type Response = Option<Vec<AuditHead>>;
 }
 
 /// Returns all members, ordered so that the first [`COPY_COUNT`] keep `chain`:
@@ -94,6 +98,15 @@ fn append_to_file(
     Ok(length + missing.len() as u64)
 }
 
+/// What the last check of a local copy found.
+#[derive(PartialEq)]
+pub(super) enum CopyState {
+    /// It reaches the committed head with this `byte_count`.
+    Complete(u64),
+    /// It is short or damaged, and has not been replaced yet.
+    Incomplete,
+}
+
 /// The copies on this node.
 pub(super) struct Copies {
     pub(super) platform: Platform,
@@ -104,8 +117,14 @@ pub(super) struct Copies {
     directory: PathBuf,
     /// The heads of durable copies, until the control state has caught up with them.
     uncommitted_heads: Mutex<BTreeMap<Hash, AuditHead>>,
+    /// Whether `uncommitted_heads` includes the files that earlier processes left.
+    pub(super) are_heads_loaded: watch::Sender<bool>,
     /// Keeps a repair from replacing a file while it is appended to.
     replacement_lock: tokio::sync::RwLock<()>,
+    append_slots: Arc<Semaphore>,
+    pub(super) copy_states: Mutex<BTreeMap<Hash, CopyState>>,
+    /// How many committed chains this node has yet to fetch, once it has checked them after its start.
+    pub(super) missing_chain_count: Mutex<Option<usize>>,
 }
 
 impl Copies {
@@ -123,7 +142,11 @@ impl Copies {
             archive,
             directory,
             uncommitted_heads: Mutex::default(),
+            are_heads_loaded: watch::Sender::new(false),
             replacement_lock: Default::default(),
+            append_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_APPENDS)),
+            copy_states: Mutex::default(),
+            missing_chain_count: Mutex::default(),
         });
         let handler_copies = copies.clone();
         copies.mesh.register(move |_, request: AppendToChain| {
@@ -136,13 +159,14 @@ impl Copies {
             async move { copies.read_local_copy(chain).await }
         });
         let handler_copies = copies.clone();
-        copies
-            .mesh
-            .register(move |_, ListUncommittedHeads| std::future::ready(handler_copies.list_uncommitted_heads()));
+        copies.mesh.register(move |_, ListUncommittedHeads| {
+            let copies = handler_copies.clone();
+            async move { copies.list_loaded_heads().await }
+        });
         copies
     }
 
-    fn get_path(&self, chain: Hash) -> PathBuf {
+    pub(super) fn get_path(&self, chain: Hash) -> PathBuf {
         self.directory.join(format!("{chain}{FILE_EXTENSION}"))
     }
 
@@ -157,20 +181,23 @@ impl Copies {
     pub(super) async fn append_locally(&self, AppendToChain { head, offset, bytes }: AppendToChain) -> io::Result<u64> {
         let _guard = self.replacement_lock.read().await;
         let (directory, path) = (self.directory.clone(), self.get_path(head.chain));
-        let length =
-            self.run_on_disk(move |file_system| append_to_file(file_system, &directory, &path, offset, &bytes)).await?;
+        let slot = self.append_slots.clone().acquire_owned().await;
+        let append = move |file_system: &dyn FileSystem| {
+            let _slot = slot;
+            append_to_file(file_system, &directory, &path, offset, &bytes)
+        };
+        let length = self.run_on_disk(append).await?;
         if length >= head.byte_count {
             self.note_durable_head(head);
         }
         Ok(length)
     }
 
-    /// Replaces the local copy by `bytes`, unless it has grown beyond `observed_length` since it was read.
-    pub(super) async fn replace_local_copy(&self, chain: Hash, bytes: Bytes, observed_length: u64) -> io::Result<()> {
+    /// Replaces the start of the local copy by `prefix`. Later entries stay, because they may have no other copy.
+    pub(super) async fn replace_local_prefix(&self, chain: Hash, prefix: Bytes) -> io::Result<()> {
         let _guard = self.replacement_lock.write().await;
-        if self.get_local_length(chain).await > observed_length {
-            return Ok(());
-        }
+        let local_bytes = self.read_local_copy(chain).await;
+        let bytes = [&prefix, local_bytes.get(prefix.len()..).unwrap_or_default()].concat();
         let (directory, path) = (self.directory.clone(), self.get_path(chain));
         self.run_on_disk(move |file_system| {
             file_system.create_directories(&directory)?;
@@ -209,6 +236,13 @@ impl Copies {
         }
     }
 
+    /// Like [`Self::list_uncommitted_heads`], but waits briefly until that list is complete.
+    pub(super) async fn list_loaded_heads(&self) -> Option<Vec<AuditHead>> {
+        let mut states = self.are_heads_loaded.subscribe();
+        tokio::time::timeout(CALL_TIMEOUT, states.wait_for(|are_loaded| *are_loaded)).await.ok()?.ok()?;
+        Some(self.list_uncommitted_heads())
+    }
+
     pub(super) fn list_uncommitted_heads(&self) -> Vec<AuditHead> {
         let committed = &self.control.get_state().access.audit_heads;
         let mut heads = self.uncommitted_heads.lock();
@@ -226,7 +260,7 @@ impl Copies {
     /// Returns a copy that reaches `head`, with its authentic bytes, or else the longest authentic prefix that any node has.
     pub(super) async fn fetch_best_copy(&self, head: &AuditHead, class: WorkClass) -> (VerifiedChain, Bytes) {
         let mut nodes = rank_holders(&self.control.get_state(), head.chain, head.node);
-        nodes.sort_by_key(|node| !self.control.is_node_live(*node));
+        nodes.sort_by_cached_key(|node| !self.control.is_node_live(*node));
         let mut best = (self.verify_copy(head.chain, Bytes::new(), class).await, Bytes::new());
         for node in nodes {
             let Ok(bytes) = self.mesh.call(node, &ReadChain(head.chain), CALL_TIMEOUT).await else {

@@ -35,6 +35,8 @@ pub struct AuditQuery {
     pub sites: BTreeSet<String>,
     /// How many of the newest entries to return.
     pub limit: usize,
+    /// Only the entries that this node wrote. It needs no peer to know them.
+    pub is_local: bool,
 }
 
 impl AuditQuery {
@@ -81,38 +83,46 @@ async fn confirm_version(copies: &Copies, timeout: Duration) -> Result<u64, Cont
     }
 }
 
-/// Returns the longest known head of each chain, and notes in `problems` if others may exist.
-async fn gather_heads(copies: &Copies, problems: &mut Vec<String>) -> Vec<AuditHead> {
+/// Returns the uncommitted heads of all members, and the members that did not answer.
+async fn fetch_uncommitted_heads(copies: &Copies, problems: &mut Vec<String>) -> (Vec<AuditHead>, Vec<NodeId>) {
     let members = copies.control.get_state().nodes.clone();
     let calls = members
         .iter_members()
-        .map(async |node| (node, copies.mesh.call(node.id, &ListUncommittedHeads, CALL_TIMEOUT).await));
-    let (mut uncommitted_heads, mut unreachable_names) = (Vec::new(), Vec::new());
+        .map(async |node| (node.id, copies.mesh.call(node.id, &ListUncommittedHeads, CALL_TIMEOUT).await));
+    let (mut heads, mut unreachable_nodes) = (Vec::new(), Vec::new());
     for (node, response) in join_all(calls).await {
         match response {
-            Ok(heads) => uncommitted_heads.extend(heads),
-            Err(_) => unreachable_names.push(node.name.as_str()),
+            Ok(Some(node_heads)) => heads.extend(node_heads),
+            _ if copies.control.is_declared_lost(node) => {}
+            _ => unreachable_nodes.push(node),
         }
     }
-    // Each entry is on two nodes, so one unreachable node hides nothing.
-    if unreachable_names.len() > 1 {
-        problems.push(format!(
-            "{} did not answer, and may hold the only copies of recent entries",
-            unreachable_names.join(", ")
-        ));
-    }
     // A node forgets a head once it is committed, so the state is read after the calls.
-    let election_timeout = if unreachable_names.len() > 1 { Duration::ZERO } else { ELECTION_TIMEOUT };
+    let election_timeout = if unreachable_nodes.len() > 1 { Duration::ZERO } else { ELECTION_TIMEOUT };
     if let Err(error) = confirm_version(copies, election_timeout).await {
         problems.push(format!("the list of chains may be out of date: {error}"));
     }
+    (heads, unreachable_nodes)
+}
+
+/// Returns the longest known head of each chain that `query` needs, and the nodes that may have others.
+async fn gather_heads(
+    copies: &Copies,
+    query: &AuditQuery,
+    problems: &mut Vec<String>,
+) -> (Vec<AuditHead>, Vec<NodeId>) {
+    let own_id = copies.control.get_node_id();
+    let (uncommitted_heads, unreachable_nodes) = match query.is_local {
+        true => copies.list_loaded_heads().await.map_or((Vec::new(), vec![own_id]), |heads| (heads, Vec::new())),
+        false => fetch_uncommitted_heads(copies, problems).await,
+    };
     let mut heads: BTreeMap<_, _> = copies.control.get_state().access.audit_heads.clone().into_iter().collect();
     for head in uncommitted_heads {
         if heads.get(&head.chain).is_none_or(|known| known.entry_count < head.entry_count) {
             heads.insert(head.chain, head);
         }
     }
-    heads.into_values().collect()
+    (heads.into_values().filter(|head| !query.is_local || head.node == own_id).collect(), unreachable_nodes)
 }
 
 /// Describes the parts of `times` for which the control state may have lost heads, so that no chain shows the loss.
@@ -140,7 +150,7 @@ fn list_lost_spans(state: &ControlState, times: &RangeInclusive<i64>) -> Vec<Str
 
 pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditList {
     let mut problems = Vec::new();
-    let mut heads = gather_heads(copies, &mut problems).await;
+    let (mut heads, unreachable_nodes) = gather_heads(copies, query, &mut problems).await;
     heads.retain(|head| head.min_time <= *query.times.end() && *query.times.start() <= head.max_time);
     heads.sort_by_key(|head| Reverse(head.max_time));
     let state = copies.control.get_state();
@@ -174,5 +184,8 @@ pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditLi
             truncated = true;
         }
     }
-    AuditList { entries: newest.into_values().collect(), truncated, problems }
+    let (entries, node) = (newest.into_values().collect(), get_node_name(&state, copies.control.get_node_id()));
+    let mut list = AuditList { entries, truncated, problems, node, unreachable_nodes: Vec::new() };
+    list.set_unreachable_nodes(unreachable_nodes.into_iter().map(|node| get_node_name(&state, node)).collect());
+    list
 }

@@ -70,11 +70,12 @@ impl AuditLog {
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_ACTS);
         tasks.spawn(writer::write_acts(copies.clone(), key, receiver));
         tasks.spawn(repair::commit_heads(copies.clone()));
-        tasks.spawn(repair::repair_copies(copies.clone()));
+        tasks.spawn(repair::restore_copies(copies.clone()));
+        tasks.spawn(repair::verify_periodically(copies.clone()));
         Self { queue, copies }
     }
 
-    /// Returns once `act` is durable on this node and, if one answers promptly, on a peer.
+    /// Returns once `act` is durable on two nodes or, if no second one answers, on one.
     pub async fn record_act(&self, mut act: Act) -> Result<(), AuditError> {
         let details = act.details.to_string();
         if details.len() > MAX_DETAILS_BYTES {
@@ -103,6 +104,16 @@ impl AuditLog {
         lengths: ArchivedLengths,
     ) -> Result<Vec<(String, bool)>, ArchiveError> {
         self.copies.scrub_chains(state, lengths).await
+    }
+
+    /// Verifies and repairs this node's copies.
+    pub(crate) async fn scrub_local_copies(&self) -> Vec<cbb_api::history::DamageInfo> {
+        repair::verify_copies(&self.copies, std::time::Duration::ZERO).await
+    }
+
+    /// Returns how many chains this node has yet to fetch, or `None` until it has checked them after its start.
+    pub(crate) fn count_missing_chains(&self) -> Option<usize> {
+        *self.copies.missing_chain_count.lock()
     }
 
     /// Gathers, verifies and returns the entries that `query` selects.

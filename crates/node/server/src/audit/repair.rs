@@ -1,23 +1,25 @@
 //! Commits the heads of audit chains, and restores missing or damaged copies.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cbb_api::history::DamageInfo;
 use cbb_control_state::{AccessCommand, AuditHead, Command};
-use cbb_format::{Finding, FindingKind, Hash};
+use cbb_format::{Finding, FindingKind};
 use cbb_platform::WorkClass;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::sleep;
 
-use super::copies::{AppendToChain, CALL_TIMEOUT, COPY_COUNT, Copies, rank_holders};
+use super::copies::{AppendToChain, CALL_TIMEOUT, COPY_COUNT, Copies, CopyState, rank_holders};
 
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause after each verified chain, which keeps a pass over a long history light.
 const VERIFICATION_PAUSE: Duration = Duration::from_millis(100);
+/// The pause between two passes that verify all local copies.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
 /// A chain that no node has is sought in the archive once in this many passes.
 const PASSES_PER_ARCHIVE_READ: u64 = 64;
 
@@ -31,6 +33,7 @@ pub(super) async fn commit_heads(copies: Arc<Copies>) {
             copies.note_durable_head(copies.verify_copy(chain, bytes, WorkClass::Reserved).await.head);
         }
     }
+    copies.are_heads_loaded.send_replace(true);
     let mut previous_heads = Vec::new();
     loop {
         sleep(COMMIT_INTERVAL).await;
@@ -74,59 +77,111 @@ async fn replicate_head(copies: &Copies, head: &AuditHead) -> bool {
     missing_count == 0
 }
 
-/// Verifies each chain that this node should keep once per process, and then follows its growth.
-pub(super) async fn repair_copies(copies: Arc<Copies>) {
-    let mut intact_lengths: BTreeMap<Hash, u64> = BTreeMap::new();
+/// Returns the committed heads of the chains that this node should keep.
+fn list_held_heads(copies: &Copies, is_included: impl Fn(&AuditHead) -> bool) -> Vec<AuditHead> {
+    let (state, own_id) = (copies.control.get_state(), copies.control.get_node_id());
+    let is_held = |head: &AuditHead| {
+        rank_holders(&state, head.chain, head.node).iter().take(COPY_COUNT).any(|node| *node == own_id)
+    };
+    state.access.audit_heads.values().filter(|head| is_included(head) && is_held(head)).cloned().collect()
+}
+
+/// Fetches, without a pause, each chain whose local copy is missing, short or known to be damaged.
+pub(super) async fn restore_copies(copies: Arc<Copies>) {
     for pass_index in 0u64.. {
-        let state = copies.control.get_state();
-        for head in state.access.audit_heads.values() {
-            let intact_length = intact_lengths.get(&head.chain).copied();
-            if intact_length.is_some_and(|length| length >= head.byte_count) {
+        let (has_caught_up, mut missing_count) = (copies.control.has_caught_up(), 0);
+        let is_unchecked = |head: &AuditHead| {
+            copies.copy_states.lock().get(&head.chain) != Some(&CopyState::Complete(head.byte_count))
+        };
+        for head in list_held_heads(&copies, is_unchecked) {
+            let is_damaged = copies.copy_states.lock().get(&head.chain) == Some(&CopyState::Incomplete);
+            if !is_damaged && copies.get_local_length(head.chain).await >= head.byte_count {
+                copies.copy_states.lock().insert(head.chain, CopyState::Complete(head.byte_count));
                 continue;
             }
-            let is_holder = || {
-                rank_holders(&state, head.chain, head.node)
-                    .iter()
-                    .take(COPY_COUNT)
-                    .any(|node| *node == copies.control.get_node_id())
-            };
-            if !is_holder() {
-                continue;
-            }
-            let has_grown = intact_length.is_some() && copies.get_local_length(head.chain).await >= head.byte_count;
-            if has_grown || repair_copy(&copies, head, pass_index.is_multiple_of(PASSES_PER_ARCHIVE_READ)).await {
-                intact_lengths.insert(head.chain, head.byte_count);
+            match restore_copy(&copies, &head, pass_index.is_multiple_of(PASSES_PER_ARCHIVE_READ)).await {
+                RestoreOutcome::Restored => {}
+                RestoreOutcome::WriteFailed => missing_count += 1,
+                // Waiting cannot restore a chain that no member has.
+                RestoreOutcome::NotFound => missing_count += usize::from(has_unreachable_member(&copies)),
             }
         }
-        sleep(REPAIR_INTERVAL).await;
+        if has_caught_up {
+            *copies.missing_chain_count.lock() = Some(missing_count);
+        }
+        let catch_up = async {
+            while has_caught_up || !copies.control.has_caught_up() {
+                sleep(VERIFICATION_PAUSE).await;
+            }
+        };
+        let _ = tokio::time::timeout(REPAIR_INTERVAL, catch_up).await;
     }
 }
 
-/// Returns whether the local copy reaches `head`, after fetching it if it did not.
-async fn repair_copy(copies: &Copies, head: &AuditHead, reads_archive: bool) -> bool {
-    sleep(VERIFICATION_PAUSE).await;
-    let observed_length = copies.get_local_length(head.chain).await;
-    let bytes = copies.read_local_copy(head.chain).await;
-    let local = copies.verify_copy(head.chain, bytes, WorkClass::Background).await;
-    if local.contains_head(head) {
-        return true;
+fn has_unreachable_member(copies: &Copies) -> bool {
+    let control = &copies.control;
+    control
+        .get_state()
+        .nodes
+        .iter_members()
+        .any(|node| !control.is_node_live(node.id) && !control.is_declared_lost(node.id))
+}
+
+/// Verifies the local copies after the start, and then periodically.
+pub(super) async fn verify_periodically(copies: Arc<Copies>) {
+    loop {
+        verify_copies(&copies, VERIFICATION_PAUSE).await;
+        sleep(VERIFICATION_INTERVAL).await;
     }
-    // A short copy is normal after downtime. A copy of full length that fails was changed.
-    if observed_length >= head.byte_count {
-        report_damage(copies, head, local.head.entry_count).await;
+}
+
+/// Verifies each local copy after `pause`, and reports and replaces the damaged ones.
+pub(super) async fn verify_copies(copies: &Copies, pause: Duration) -> Vec<DamageInfo> {
+    let mut damage = Vec::new();
+    for head in list_held_heads(copies, |_| true) {
+        sleep(pause).await;
+        // A short copy is normal after downtime. A copy of full length that fails was changed.
+        let has_full_length = copies.get_local_length(head.chain).await >= head.byte_count;
+        let bytes = copies.read_local_copy(head.chain).await;
+        let local = copies.verify_copy(head.chain, bytes, WorkClass::Background).await;
+        if local.contains_head(&head) {
+            continue;
+        }
+        if has_full_length {
+            report_damage(copies, &head, local.head.entry_count).await;
+        }
+        let repaired = restore_copy(copies, &head, true).await == RestoreOutcome::Restored;
+        if has_full_length || !repaired {
+            let reason = format!("{} of {} audit entries are intact", local.head.entry_count, head.entry_count);
+            damage.push(DamageInfo { path: copies.get_path(head.chain).display().to_string(), reason, repaired });
+        }
     }
+    damage
+}
+
+#[derive(PartialEq)]
+enum RestoreOutcome {
+    Restored,
+    NotFound,
+    WriteFailed,
+}
+
+/// Replaces the local copy by one that reaches `head`.
+async fn restore_copy(copies: &Copies, head: &AuditHead, reads_archive: bool) -> RestoreOutcome {
+    copies.copy_states.lock().insert(head.chain, CopyState::Incomplete);
     let (fetched, bytes) = match reads_archive {
-        true => copies.fetch_any_copy(head, WorkClass::Background).await,
-        false => copies.fetch_best_copy(head, WorkClass::Background).await,
+        true => copies.fetch_any_copy(head, WorkClass::Repair).await,
+        false => copies.fetch_best_copy(head, WorkClass::Repair).await,
     };
     if !fetched.contains_head(head) {
-        return false;
+        return RestoreOutcome::NotFound;
     }
-    if let Err(error) = copies.replace_local_copy(head.chain, bytes, observed_length).await {
+    if let Err(error) = copies.replace_local_prefix(head.chain, bytes).await {
         tracing::error!(%error, chain = %head.chain, "cannot restore an audit chain");
+        return RestoreOutcome::WriteFailed;
     }
-    // The next pass verifies what is now on disk.
-    false
+    copies.copy_states.lock().insert(head.chain, CopyState::Complete(head.byte_count));
+    RestoreOutcome::Restored
 }
 
 async fn report_damage(copies: &Copies, head: &AuditHead, intact_count: u64) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use cbb_format::{Hash, NodeId, SigningKey};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, mpsc};
+use tokio::time::timeout;
 
 use super::chain::{append_entry, build_empty_head};
 use super::copies::{AppendToChain, CALL_TIMEOUT, COPY_COUNT, Copies, rank_holders};
@@ -18,44 +20,91 @@ use super::{AuditError, QueuedAct};
 /// A new chain starts beyond this size, which bounds what a listing or a repair reads at once.
 const MAX_CHAIN_BYTES: usize = 1 << 20;
 const MAX_BATCH_SIZE: usize = 16;
-/// How long an act that is durable on this node waits for a second copy.
-const PEER_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long an act with one copy waits for a second if no peer is live. Otherwise it waits [`CALL_TIMEOUT`].
+const ISOLATED_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long an act waits for its first copy.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
-struct OpenChain {
+struct ChainContents {
     head: AuditHead,
     bytes: Vec<u8>,
-    /// The length of each peer's copy. The lock is held while a call to the peer is outstanding.
-    peer_lengths: BTreeMap<NodeId, Arc<Mutex<u64>>>,
+}
+
+struct OpenChain {
+    contents: parking_lot::Mutex<ChainContents>,
+    /// The length of each node's copy. The inner lock is held while a write to that node is outstanding.
+    copy_lengths: parking_lot::Mutex<BTreeMap<NodeId, Arc<Mutex<u64>>>>,
+    /// After a failed write, the contents of the local file are unknown.
+    has_local_error: AtomicBool,
 }
 
 impl OpenChain {
-    fn new(copies: &Copies) -> Self {
+    fn new(copies: &Copies) -> Arc<Self> {
         let head = build_empty_head(Hash(copies.platform.generate_random()), copies.control.get_node_id());
-        Self { head, bytes: Vec::new(), peer_lengths: BTreeMap::new() }
+        let contents = ChainContents { head, bytes: Vec::new() }.into();
+        Arc::new(Self { contents, copy_lengths: Default::default(), has_local_error: false.into() })
     }
 
     fn build_request(&self, offset: u64) -> AppendToChain {
-        let bytes = Bytes::copy_from_slice(self.bytes.get(offset as usize..).unwrap_or_default());
-        AppendToChain { head: self.head.clone(), offset, bytes }
+        let ChainContents { head, bytes } = &*self.contents.lock();
+        let bytes = Bytes::copy_from_slice(bytes.get(offset as usize..).unwrap_or_default());
+        AppendToChain { head: head.clone(), offset, bytes }
     }
 
-    /// Sends each idle peer what it lacks, and returns a future of whether one of them has the whole chain.
-    fn replicate(&mut self, copies: &Copies) -> impl Future<Output = bool> + use<> {
-        let holders = rank_holders(&copies.control.get_state(), self.head.chain, self.head.node);
-        let peers = holders.into_iter().take(COPY_COUNT).filter(|node| *node != copies.control.get_node_id());
-        let calls = FuturesUnordered::new();
-        for peer in peers.collect::<Vec<_>>() {
-            let Ok(mut length) = self.peer_lengths.entry(peer).or_default().clone().try_lock_owned() else {
-                continue;
-            };
-            let (call, expected_length) =
-                (copies.mesh.call(peer, &self.build_request(*length), CALL_TIMEOUT), self.head.byte_count);
-            calls.push(tokio::spawn(async move {
-                *length = call.await.ok().and_then(Result::ok).unwrap_or(*length);
-                *length >= expected_length
-            }));
+    /// Sends `node` what it lacks, and succeeds if its copy then has `expected_length` bytes.
+    async fn extend_copy(
+        self: Arc<Self>,
+        copies: Arc<Copies>,
+        node: NodeId,
+        expected_length: u64,
+    ) -> Result<(), String> {
+        let length = self.copy_lengths.lock().entry(node).or_default().clone();
+        let mut length = length.lock().await;
+        if *length >= expected_length {
+            return Ok(());
         }
-        calls.any(async |is_stored| is_stored.unwrap_or(false))
+        let request = self.build_request(*length);
+        let is_local = node == copies.control.get_node_id();
+        let result = match is_local {
+            true => copies.append_locally(request).await.map_err(|error| error.to_string()),
+            false => copies.mesh.call(node, &request, CALL_TIMEOUT).await.map_err(|error| error.to_string())?,
+        };
+        let result = result.and_then(|new_length| {
+            *length = new_length;
+            (new_length >= expected_length)
+                .then_some(())
+                .ok_or_else(|| format!("the chain's file has {new_length} bytes, expected {expected_length}"))
+        });
+        if let (Err(error), true) = (&result, is_local) {
+            tracing::error!(%error, "cannot write the audit log on this node");
+            self.has_local_error.store(true, Ordering::Relaxed);
+        }
+        result
+    }
+
+    /// Writes the chain to its holders, and waits for two copies. One suffices if no second can be made, and
+    /// it need not be the local one, so a full, failed or hung disk on this node stops no investigation.
+    async fn store_copies(self: &Arc<Self>, copies: &Arc<Copies>) -> Result<(), AuditError> {
+        let (head, control) = (self.contents.lock().head.clone(), &copies.control);
+        let mut holders = rank_holders(&control.get_state(), head.chain, head.node);
+        holders.retain(|node| *node != head.node);
+        holders.sort_by_cached_key(|node| !control.is_node_live(*node));
+        let has_live_peer = holders.first().is_some_and(|node| control.is_node_live(*node));
+        let start_write = |node| {
+            let write =
+                tokio::spawn(timeout(WRITE_TIMEOUT, self.clone().extend_copy(copies.clone(), node, head.byte_count)));
+            async { write.await.ok().and_then(Result::ok).ok_or_else(|| format!("no sync within {WRITE_TIMEOUT:?}"))? }
+        };
+        let mut writes: FuturesUnordered<_> =
+            [head.node].into_iter().chain(holders).take(COPY_COUNT).map(start_write).collect();
+        while let Some(Err(cause)) = writes.next().await {
+            if writes.is_empty() {
+                return Err(AuditError::Storage(cause));
+            }
+        }
+        let second_copy = writes.any(async |result| result.is_ok());
+        let _ = timeout(if has_live_peer { CALL_TIMEOUT } else { ISOLATED_TIMEOUT }, second_copy).await;
+        Ok(())
     }
 }
 
@@ -63,34 +112,18 @@ pub(super) async fn write_acts(copies: Arc<Copies>, key: SigningKey, mut queue: 
     let mut chain = OpenChain::new(&copies);
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
-        let (offset, time) = (chain.head.byte_count, copies.platform.clock.get_wall_time());
-        let mut replies = Vec::new();
+        if chain.has_local_error.load(Ordering::Relaxed) || chain.contents.lock().bytes.len() > MAX_CHAIN_BYTES {
+            chain = OpenChain::new(&copies);
+        }
+        let (time, mut replies) = (copies.platform.clock.get_wall_time(), Vec::new());
         for QueuedAct { act, reply } in batch.drain(..) {
-            append_entry(&mut chain.bytes, &mut chain.head, &key, time, act);
+            let ChainContents { head, bytes } = &mut *chain.contents.lock();
+            append_entry(bytes, head, &key, time, act);
             replies.push(reply);
         }
-        let is_replicated = chain.replicate(&copies);
-        let local_result = match copies.append_locally(chain.build_request(offset)).await {
-            Ok(length) if length == chain.head.byte_count => Ok(()),
-            Ok(length) => Err(format!("the chain's file has {length} bytes, expected {}", chain.head.byte_count)),
-            Err(error) => Err(error.to_string()),
-        };
-        let result = match &local_result {
-            Ok(()) => {
-                let _ = tokio::time::timeout(PEER_TIMEOUT, is_replicated).await;
-                Ok(())
-            }
-            // A full or failed disk on this node need not stop investigations.
-            Err(cause) => is_replicated.await.then_some(()).ok_or_else(|| AuditError::Storage(cause.clone())),
-        };
+        let result = chain.store_copies(&copies).await;
         for reply in replies {
             let _ = reply.send(result.clone());
-        }
-        if let Err(error) = &local_result {
-            tracing::error!(%error, chain = %chain.head.chain, "cannot write the audit log on this node");
-        }
-        if local_result.is_err() || chain.bytes.len() > MAX_CHAIN_BYTES {
-            chain = OpenChain::new(&copies);
         }
     }
 }

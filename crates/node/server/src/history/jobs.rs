@@ -161,12 +161,15 @@ async fn run_scrub(node: &Node, status: &SharedStatus) -> Result<(), ArchiveErro
     while !damage.iter().all(is_settled) && Instant::now() < deadline {
         tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
     }
-    damage.sort_by_cached_key(|report| is_repaired(node, report));
     let describe = |report: DamageReport| DamageInfo {
         repaired: is_repaired(node, &report),
         path: report.path,
         reason: report.reason,
     };
-    status.lock().damage = damage.into_iter().take(MAX_LISTED_DAMAGE).map(describe).collect();
+    let mut damage = Vec::from_iter(damage.into_iter().map(describe));
+    damage.extend(node.audit.scrub_local_copies().await);
+    damage.sort_by_key(|report| report.repaired);
+    damage.truncate(MAX_LISTED_DAMAGE);
+    status.lock().damage = damage;
     Ok(())
 }

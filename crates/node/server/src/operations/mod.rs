@@ -16,6 +16,7 @@ use crate::Node;
 /// Answers the peers' requests, and starts the background work.
 pub(crate) fn start(node: &Arc<Node>) {
     health::register_handler(node);
+    stop_check::register_handlers(node);
     backup::register_handler(node);
     key_rotation::start(node);
     if node.history.archive.is_shared() {

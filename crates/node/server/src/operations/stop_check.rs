@@ -1,13 +1,47 @@
 //! Decides whether every quorum survives the stop of one node.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use cbb_api::operations::NodeHealth;
 use cbb_control_state::ControlState;
 use cbb_format::NodeId;
+use cbb_protocol::{Rpc, TrafficClass};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 
 use super::health::fetch_health;
 use crate::Node;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Asks a node how many audit chains it has yet to fetch. It also serves as the probe of a link.
+#[derive(Serialize, Deserialize)]
+struct CountMissingAuditChains;
+
+impl Rpc for CountMissingAuditChains {
+    const METHOD: &'static str = "operations.count_missing_audit_chains";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    type Response = Result<Option<usize>, String>;
+}
+
+/// Asks a node whether the given node answers it.
+#[derive(Serialize, Deserialize)]
+struct ProbeLink(NodeId);
+
+impl Rpc for ProbeLink {
+    const METHOD: &'static str = "operations.probe_link";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    type Response = Result<bool, String>;
+}
+
+pub(super) fn register_handlers(node: &Arc<Node>) {
+    super::register(node, |node, CountMissingAuditChains| async move { Ok(node.audit.count_missing_chains()) });
+    super::register(node, |node, ProbeLink(peer)| async move {
+        Ok(node.mesh.call(peer, &CountMissingAuditChains, PROBE_TIMEOUT).await.is_ok())
+    });
+}
 
 /// Returns why `target` must keep running; an empty list means that it may stop.
 pub async fn list_stop_blockers(node: &Node, state: &ControlState, target: NodeId) -> Vec<String> {
@@ -15,10 +49,36 @@ pub async fn list_stop_blockers(node: &Node, state: &ControlState, target: NodeI
     let mut peers: BTreeSet<NodeId> = state.shards.iter_node(target).flat_map(|shard| shard.list_nodes()).collect();
     peers.extend(&voters);
     peers.remove(&target);
-    let health = fetch_health(node, peers).await;
+    let (health, audit_blockers) = tokio::join!(fetch_health(node, peers), list_audit_blockers(node, state, target));
     let mut reasons = list_shard_blockers(state, &health, target);
     reasons.extend(describe_voter_blocker(state, &health, &voters, target));
+    let replica_sets = state.shards.iter_node(target).flat_map(|shard| shard.previous.iter().chain([&shard.replicas]));
+    let mut links = BTreeSet::new();
+    for group in replica_sets.map(|replicas| &replicas[..]).chain([&voters[..]]).filter(|it| it.contains(&target)) {
+        let remaining = || group.iter().copied().filter(|member| health.contains_key(member));
+        links
+            .extend(remaining().flat_map(|from| remaining().map(move |to| (from, to))).filter(|(from, to)| from != to));
+    }
+    let probes = links.into_iter().map(|link| describe_cut_link(node, state, link));
+    reasons.extend(join_all(probes).await.into_iter().flatten().chain(audit_blockers));
     reasons
+}
+
+/// The nodes that remain form a quorum only if they reach each other.
+async fn describe_cut_link(node: &Node, state: &ControlState, (from, to): (NodeId, NodeId)) -> Option<String> {
+    let is_connected = matches!(node.mesh.call(from, &ProbeLink(to), 2 * PROBE_TIMEOUT).await, Ok(Ok(true)));
+    (!is_connected).then(|| format!("{} does not reach {}", get_name(state, from), get_name(state, to)))
+}
+
+/// `target` can have the last copy of a chain that another node has yet to fetch.
+async fn list_audit_blockers(node: &Node, state: &ControlState, target: NodeId) -> Vec<String> {
+    let peers = state.nodes.iter_members().map(|member| member.id).filter(|peer| *peer != target);
+    let check_peer = |peer| async move {
+        let missing_count = node.mesh.call(peer, &CountMissingAuditChains, PROBE_TIMEOUT).await.ok()?.ok()?;
+        (missing_count != Some(0))
+            .then(|| format!("{} has not restored its copies of the audit log", get_name(state, peer)))
+    };
+    join_all(Vec::from_iter(peers.map(check_peer))).await.into_iter().flatten().collect()
 }
 
 fn get_name(state: &ControlState, node: NodeId) -> &str {

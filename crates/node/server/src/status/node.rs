@@ -24,7 +24,7 @@ pub fn collect_node_status(node: &Node) -> NodeStatus {
         (store.health == DiskHealth::Full, "its disk is full, so it refuses ingest"),
         (store.health == DiskHealth::Failed, "a write to its disk has failed; replace the disk"),
         (archive.last_error.is_some(), "archiving or retention fails, so its disk is not freed; read its log"),
-        (control.is_disk_failing, "it cannot write the control state"),
+        (control.is_disk_failing, "it cannot write the control state; its disk is full, fails or hangs"),
         (control.stop_reason.is_some(), "its control plane has stopped; read its log, and restart it"),
         (replica.is_clock_wrong, "its clock disagrees with the other nodes' clocks"),
         (!replica.is_time_confirmed, "no other node confirms its clock, so it issues no time"),
