@@ -129,6 +129,7 @@ impl Context {
             let extents = self.store.list_extents(&status.key).await?;
             needed.extend(extents.iter().map(|(_, extent)| get_extent_id(extent).0));
         }
+        needed.extend(self.store.list_unrestored_objects());
         // An index that has lost extents is no evidence that their objects are garbage.
         if checkpoint.position.is_none() || self.store.get_import_checkpoint() != checkpoint {
             return Ok(0);

@@ -17,6 +17,8 @@ use crate::ranges::{Layer, StreamRanges};
 /// The version of every file in the directory. The manifest starts with its checksum and this number.
 const FORMAT_VERSION: u32 = 1;
 const MANIFEST_NAME: &str = "MANIFEST";
+/// In [`Manifest::damaged_blocks`], stands for bytes of a data file that were unreadable when its index was built.
+pub(crate) const UNREAD_BYTES_OFFSET: u64 = u64::MAX;
 
 /// An index file, and at level 0 its data file.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,9 +138,16 @@ pub(crate) struct Catalog {
     pub rebuild_count: u64,
     /// Increases when extents are lost, which invalidates the position of a running import.
     pub extent_loss_count: u64,
+    /// Those of [`Manifest::damaged_blocks`] whose entries the store holds again.
+    pub restored_blocks: BTreeSet<(FileId, u64)>,
 }
 
 impl Catalog {
+    /// Returns the files and private objects that may have the only copy of a record in their unreadable bytes.
+    pub fn list_unrestored_files(&self) -> BTreeSet<FileId> {
+        self.manifest.damaged_blocks.difference(&self.restored_blocks).map(|(file, _)| *file).collect()
+    }
+
     /// Notes that extents are lost, so that the archive's catalogue is imported from its start.
     pub fn reset_import_position(&mut self) {
         self.manifest.import_position = Some(Bytes::new());

@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 
 use cbb_format::{SequenceRange, StreamKey};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 /// Why an operation failed. A failed insert may still store its records, so it is safe to repeat.
@@ -12,7 +13,7 @@ pub enum StoreError {
     /// Retry after a pause.
     #[error("the store is overloaded: pending_bytes={pending_bytes}, limit={limit}")]
     Overloaded { pending_bytes: u64, limit: u64 },
-    /// Inserts succeed again once space is free.
+    /// Inserts succeed again once space or file descriptors are free.
     #[error("the disk is full: {reason}")]
     DiskFull { reason: String },
     /// No insert succeeds until the store is opened again.
@@ -32,12 +33,18 @@ pub enum StoreError {
     Io { path: String, reason: String },
 }
 
+/// Whether a file could not be opened, so that no write or sync has begun.
+fn is_descriptor_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}
+
 impl StoreError {
     /// Classifies a failed write to `path`.
     pub(crate) fn from_write(path: &Path, error: io::Error) -> Self {
         let reason = format!("cannot write {}: {error}", path.display());
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull { reason },
+            _ if is_descriptor_shortage(&error) => Self::DiskFull { reason },
             _ => Self::DiskFailed { reason },
         }
     }
@@ -45,7 +52,7 @@ impl StoreError {
     /// Describes a failed sync of `path`, after which earlier writes may be lost.
     pub(crate) fn from_sync(path: &Path, error: io::Error) -> Self {
         let reason = format!("cannot sync {}: {error}", path.display());
-        Self::DiskFailed { reason }
+        if is_descriptor_shortage(&error) { Self::DiskFull { reason } } else { Self::DiskFailed { reason } }
     }
 
     pub(crate) fn from_io(path: &Path, error: io::Error) -> Self {

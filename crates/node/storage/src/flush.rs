@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use crate::StoreError;
 use crate::block::Block;
+use crate::catalog::UNREAD_BYTES_OFFSET;
 use crate::directory::{FileId, FileKind};
 use crate::index::{Entry, Node};
 use crate::table::{Table, TableWriter};
@@ -86,6 +87,7 @@ impl Flusher {
             let log = self.tables.get_log(id);
             let mut update = CatalogUpdate::begin(&self.tables).await;
             update.catalog.add_table(table.index, table.data_bytes, &table.entries);
+            update.catalog.manifest.damaged_blocks.extend(log.has_unread_bytes.then_some((id, UNREAD_BYTES_OFFSET)));
             update.indexed_log = Some(id);
             update.merge_indexes().await?;
             update.commit().await.map(|()| log)
@@ -139,7 +141,7 @@ impl Flusher {
             disk.directory.remove_file(id, FileKind::Index);
             disk.directory.sync()?;
         }
-        if log.is_renamed || !self.rewrite_backoff.lock().take_attempt() {
+        if log.is_renamed || log.has_unread_bytes || !self.rewrite_backoff.lock().take_attempt() {
             return Ok(self.finish_table(self.keep_log(id, &blocks)?, &blocks));
         }
         self.rewrite_frame(id, Rewrite { writer: TableWriter::create(disk, id)?, blocks, next_index: 0 })
@@ -178,8 +180,10 @@ impl Flusher {
         let end = records.map(|record| record.log_offset + (record.metadata.len() + record.segment.len()) as u64).max();
         let length = end.unwrap_or(0).next_multiple_of(DIRECT_IO_ALIGNMENT as u64);
         if !self.tables.get_log(id).is_renamed {
-            // A recycled log still has its predecessor's records past `length`.
-            disk.directory.open_writable(id, FileKind::Log)?.truncate(length)?;
+            if !self.tables.get_log(id).has_unread_bytes {
+                // A recycled log still has its predecessor's records past `length`.
+                disk.directory.open_writable(id, FileKind::Log)?.truncate(length)?;
+            }
             disk.directory.rename_file((id, FileKind::Log), (id, FileKind::Data))?;
             self.tables.update_log(id, |log| log.is_renamed = true);
             disk.counters.kept_log_count.add(1);

@@ -73,12 +73,14 @@ pub(crate) struct ScannedBlock {
 /// What a scan found besides the blocks.
 #[derive(Debug, Default)]
 pub(crate) struct ScanResult {
-    /// The end of the last frame.
+    /// The end of the last frame, or of the file if it has unread bytes.
     pub length: u64,
     /// The first defect that a later frame follows. A frame is written only after its predecessor
     /// is synced, so such a defect is corruption. One in the last frame may be a torn write,
     /// unless it is a bad sector.
     pub corruption: Option<String>,
+    /// Whether a read failed, so that a later scan may find more.
+    pub has_unread_bytes: bool,
 }
 
 /// Reads a file sequentially in large pieces.
@@ -181,6 +183,10 @@ pub(crate) fn scan_file(
         }
         offset = offset.next_multiple_of(ALIGNMENT);
         result.length = offset;
+    }
+    result.has_unread_bytes = scanner.read_failure.is_some();
+    if result.has_unread_bytes {
+        result.length = scanner.file_length;
     }
     result.corruption = scanner.read_failure.or(result.corruption);
     Ok(result)

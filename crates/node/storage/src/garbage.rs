@@ -11,8 +11,9 @@ use crate::StoreError;
 use crate::block::Block;
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
-use crate::index::{Node, Page, Search, read_all_entries};
+use crate::index::{Entry, Node, Page, Search, read_all_entries};
 use crate::reader::Reader;
+use crate::reread::reread_damage;
 use crate::table::TableWriter;
 use crate::tables::{CatalogUpdate, Tables};
 
@@ -69,9 +70,11 @@ pub(crate) async fn remove_robot(reader: Reader, robot: RobotId) -> Result<(), S
 /// has no room to rewrite the others.
 fn list_garbage_files(reader: &Reader, min_percent: u64) -> Vec<(u64, FileId)> {
     let catalog = reader.tables.streams.get_catalog();
+    let unrestored = catalog.list_unrestored_files();
     let mut files: Vec<_> = (catalog.manifest.files.iter())
-        .filter(|(_, file)| {
+        .filter(|(id, file)| {
             file.level == 0
+                && !unrestored.contains(id)
                 && (file.garbage_bytes > 0 || file.block_bytes == 0)
                 && file.garbage_bytes * 100 >= file.block_bytes * min_percent
         })
@@ -83,6 +86,7 @@ fn list_garbage_files(reader: &Reader, min_percent: u64) -> Vec<(u64, FileId)> {
 
 /// Rewrites or removes each data file that has any garbage.
 pub(crate) async fn collect_garbage(reader: Reader) -> Result<(), StoreError> {
+    reread_damage(&reader).await;
     for (_, id) in list_garbage_files(&reader, 0) {
         rewrite_file(&reader, id).await?;
     }
@@ -103,7 +107,17 @@ async fn rewrite_file(reader: &Reader, id: FileId) -> Result<(), StoreError> {
             return reader.tables.repair_index(id, catalog.rebuild_count, reason).await.map(drop);
         }
     };
-    let (needed, garbage): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| catalog.manifest.is_needed(entry));
+    let unrestored = catalog.list_unrestored_files();
+    let is_kept = |entry: &Entry| {
+        catalog.manifest.is_needed(entry)
+            || (entry.object.is_some()
+                && !catalog.manifest.is_removed(entry)
+                && unrestored.contains(&entry.location.file))
+    };
+    let (needed, garbage): (Vec<_>, Vec<_>) = entries.into_iter().partition(is_kept);
+    if garbage.is_empty() && needed.iter().any(|entry| catalog.manifest.is_damaged(entry)) {
+        return Ok(());
+    }
     let (needed, new_id) = (Page::from(needed), reader.tables.allocate_file_id(None));
     let copy_blocks = move |disk: &Disk| {
         if needed.is_empty() {
@@ -131,8 +145,13 @@ async fn rewrite_file(reader: &Reader, id: FileId) -> Result<(), StoreError> {
         Ok(Ok(table)) => {
             let mut update = CatalogUpdate::begin(&reader.tables).await;
             // Damage to a higher generation may have made a block needed again.
-            if !garbage.iter().any(|entry| update.catalog.manifest.is_needed(entry)) {
+            if !garbage.iter().any(|entry| update.catalog.manifest.is_needed(entry))
+                && !update.catalog.list_unrestored_files().contains(&id)
+            {
                 update.catalog.remove_table(id);
+                for entry in &garbage {
+                    update.catalog.manifest.damaged_blocks.remove(&(entry.location.file, entry.location.offset));
+                }
                 if let Some(table) = table {
                     update.catalog.add_table(table.index, table.data_bytes, &table.entries);
                     update.changed_streams = table.entries.iter().map(|entry| entry.summary.stream).collect();

@@ -34,6 +34,7 @@ mod read;
 mod reader;
 mod recovery;
 mod repair;
+mod reread;
 mod scattered;
 mod scrub;
 mod seals;

@@ -135,7 +135,13 @@ impl LogWriter {
 
     async fn create_log(&self) -> Result<CurrentLog, StoreError> {
         let (disk, kind) = (&self.tables.disk, self.kind);
-        let id = self.tables.allocate_file_id(Some(OpenLog { kind, is_created: false, is_renamed: false, length: 0 }));
+        let id = self.tables.allocate_file_id(Some(OpenLog {
+            kind,
+            is_created: false,
+            is_renamed: false,
+            has_unread_bytes: false,
+            length: 0,
+        }));
         let spare = self.flusher.spare_log.lock().take_if(|_| kind == FileKind::Log);
         let create = move |Disk { directory, .. }: &Disk| {
             if let Some(spare) = spare {

@@ -105,7 +105,10 @@ impl Tables {
                 &[FileKind::Data]
             };
             if let [kind] = *kept_kinds {
-                open_logs.insert(id, OpenLog { kind, is_created: true, is_renamed: false, length: 0 });
+                open_logs.insert(
+                    id,
+                    OpenLog { kind, is_created: true, is_renamed: false, has_unread_bytes: false, length: 0 },
+                );
             }
             for kind in FileKind::ALL {
                 if exists(kind) && !kept_kinds.contains(&kind) {
@@ -160,13 +163,13 @@ impl Tables {
         };
         let result = match result {
             Ok(result) => result,
-            Err(error) => ScanResult { length: 0, corruption: Some(error.into_reason()?) },
+            Err(error) => ScanResult { length: 0, corruption: Some(error.into_reason()?), has_unread_bytes: true },
         };
         self.disk.directory.close_file(id, kind);
         if let Some(reason) = result.corruption {
             self.report_file(DamageKind::Log, self.disk.directory.get_path(id, kind), reason);
         }
-        self.update_log(id, |log| log.length = result.length);
+        self.update_log(id, |log| (log.length, log.has_unread_bytes) = (result.length, result.has_unread_bytes));
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cbb_format::{ChainRange, StreamKey};
 
 use crate::block::Block;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, UNREAD_BYTES_OFFSET};
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
 use crate::error::ReadError;
@@ -39,6 +39,8 @@ impl<'a> Repair<'a> {
 
     fn report(&mut self, kind: DamageKind, id: FileId, reason: String, entries: &[Entry]) {
         let file_kind = if kind == DamageKind::Index { FileKind::Index } else { FileKind::Data };
+        // The damage may have hit the new copy of a restored block.
+        self.catalog.restored_blocks.clear();
         self.reports.push(DamageReport {
             kind,
             path: self.disk.directory.get_path(id, file_kind).display().to_string(),
@@ -81,8 +83,16 @@ impl<'a> Repair<'a> {
             self.suspect_all_ranges();
             return Ok(());
         }
-        match self.disk.scan_entries(id) {
-            Ok((entries, _)) => {
+        let scan = match self.disk.scan_entries(id) {
+            Err(ReadError::Damaged(_)) => Ok((Vec::new(), true)),
+            result => result.map(|(entries, scan)| (entries, scan.has_unread_bytes)),
+        };
+        match scan {
+            Ok((entries, has_unread_bytes)) => {
+                // The new index has exactly the blocks that are readable now.
+                self.catalog.manifest.damaged_blocks.retain(|(file, _)| *file != id);
+                self.catalog.manifest.damaged_blocks.extend(has_unread_bytes.then_some((id, UNREAD_BYTES_OFFSET)));
+                self.suspect_ranges.extend(list_suspect_ranges(&entries).filter(|_| file.garbage_bytes > 0));
                 let table = Table::write_index(self.disk, id, file.data_bytes, entries)?;
                 self.catalog.add_table(table.index, table.data_bytes, &table.entries);
                 if self.catalog.manifest.files[&id].block_bytes != file.block_bytes {

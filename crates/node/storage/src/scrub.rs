@@ -116,6 +116,7 @@ pub(crate) async fn scrub_files(
     reader: &Reader,
     mut report_progress: impl FnMut(&ScrubProgress) + Send,
 ) -> Result<ScrubProgress, StoreError> {
+    crate::reread::reread_damage(reader).await;
     // A full or failed disk cannot flush, and its indexed files must still be checked.
     let _ = reader.tables.flush().await;
     let files: Vec<(FileId, u64)> = (reader.tables.streams.get_catalog().manifest.files.iter())

@@ -24,6 +24,8 @@ pub(crate) struct OpenLog {
     pub is_created: bool,
     /// Whether a write-ahead log has become the data file of its table.
     pub is_renamed: bool,
+    /// Whether a read failed while it was replayed.
+    pub has_unread_bytes: bool,
     pub length: u64,
 }
 

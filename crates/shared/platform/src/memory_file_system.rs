@@ -17,6 +17,8 @@ use crate::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode};
 pub struct DiskFaults {
     /// Writes that would take the total size of all files past this fail with `StorageFull`.
     pub capacity_bytes: Option<u64>,
+    /// Opening a file fails with this error number.
+    pub open_error: Option<i32>,
     /// Every file sync fails.
     pub fail_sync: bool,
     /// The power fails after this many more modifying operations: all later operations fail.
@@ -139,6 +141,11 @@ impl MemoryFileSystem {
         self.0.lock().files[path].lock().bad_sectors.insert(offset as usize / SECTOR_BYTES, error_number);
     }
 
+    /// Makes every sector readable again.
+    pub fn restore_sectors(&self) {
+        self.0.lock().files.values().for_each(|file| file.lock().bad_sectors.clear());
+    }
+
     fn begin_operation(&self, is_modifying: bool) -> io::Result<MutexGuard<'_, Disk>> {
         let mut disk = self.0.lock();
         match &mut disk.faults.operations_until_power_loss {
@@ -235,6 +242,9 @@ impl File for MemoryFile {
 impl FileSystem for MemoryFileSystem {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let mut disk = self.begin_operation(mode.is_writable())?;
+        if let Some(error_number) = disk.faults.open_error {
+            return Err(io::Error::from_raw_os_error(error_number));
+        }
         let inode = if !mode.is_writable() {
             disk.files.get(path).ok_or(io::ErrorKind::NotFound)?.clone()
         } else {

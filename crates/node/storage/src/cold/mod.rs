@@ -87,6 +87,11 @@ impl Store {
         }
     }
 
+    /// Returns ids that include that of each private object whose unreadable records no peer has supplied yet.
+    pub fn list_unrestored_objects(&self) -> Vec<u64> {
+        self.reader.tables.streams.get_catalog().list_unrestored_files().into_iter().map(|id| id.0).collect()
+    }
+
     /// Returns what the last [`Store::import_extents`] stored, without a position if extents were lost since.
     pub fn get_import_checkpoint(&self) -> ImportCheckpoint {
         let catalog = self.reader.tables.streams.get_catalog();

@@ -25,6 +25,10 @@ fn locate_digests(block: &Entry) -> Option<(&Entry, u64, u64)> {
     Some((block, offset, offset + (1 + block.get_sequences().get_count()) * size_of::<u32>() as u64))
 }
 
+fn describe_hole(sequence: u64) -> ColdError {
+    ColdError::Damaged(format!("the extent lacks sequence={sequence}"))
+}
+
 fn describe_damage(entry: &Entry, error: ReadError) -> ColdError {
     let reason = error.into_reason().unwrap_or_else(|error| error.to_string());
     ColdError::Damaged(format!("bytes at offset={}: {reason}", entry.location.offset))
@@ -95,18 +99,22 @@ impl ColdReader {
         Ok(records)
     }
 
-    /// Returns the record of `extent` that has `sequence`, without using the store's indexes.
-    pub async fn read_extent_record(&self, extent: &Entry, sequence: u64) -> Result<StoredRecord, ColdError> {
-        let describe_hole = || ColdError::Damaged(format!("the extent lacks sequence={sequence}"));
+    /// Returns the block of `extent` that has `sequence`, without using the store's indexes.
+    pub async fn read_extent_block(&self, extent: &Entry, sequence: u64) -> Result<Arc<[StoredRecord]>, ColdError> {
         let mut entry = extent.clone();
         while !matches!(entry.target, Target::ColdBlock { .. }) {
             let page = self.fetch_page(&entry).await?;
             let child = page.iter().find(|child| child.get_sequences().contains(sequence));
-            entry = child.ok_or_else(describe_hole)?.clone();
+            entry = child.ok_or_else(|| describe_hole(sequence))?.clone();
         }
-        let records = self.read_block(&entry).await?;
+        self.read_block(&entry).await
+    }
+
+    /// Returns the record of [`ColdReader::read_extent_block`] that has `sequence`.
+    pub async fn read_extent_record(&self, extent: &Entry, sequence: u64) -> Result<StoredRecord, ColdError> {
+        let records = self.read_extent_block(extent, sequence).await?;
         let is_match = |record: &&StoredRecord| record.get_summary().range.sequences.contains(sequence);
-        records.iter().find(is_match).cloned().ok_or_else(describe_hole)
+        records.iter().find(is_match).cloned().ok_or_else(|| describe_hole(sequence))
     }
 
     /// Returns the sequences and the checked digests of those of `blocks` that have any.

@@ -212,3 +212,41 @@ async fn a_lack_of_memory_during_a_read_discards_nothing() {
     assert!(matches!(store.scrub(|_| ()).await, Err(StoreError::Io { .. })));
     assert!(chains.iter().all(|chain| store.get_ranges(&chain.stream) == [chain.get_range(0, 599)]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn records_are_served_again_after_transient_read_errors() {
+    let chains = [1, 2].map(|robot| TestChain::generate(robot, 600));
+    for extensions in [&["data"][..], &["data", "index"], &["data", "index", "log"]] {
+        let disk = MemoryFileSystem::default();
+        let store = open_store(&disk).await;
+        insert_chains(&store, &chains).await;
+        let disk = disk.cut_power(1);
+        for (path, length) in extensions.iter().flat_map(|extension| list_files(&disk, extension)) {
+            (0..length).step_by(512).for_each(|offset| disk.damage_sector(&path, offset, MEDIA_ERRORS[0]));
+        }
+        let store = open_store(&disk).await;
+        store.scrub(|_| ()).await.unwrap();
+        assert_ne!(store.get_ranges(&chains[0].stream), [chains[0].get_range(0, 599)]);
+        store.collect_garbage().await.unwrap();
+        store.close().await;
+
+        let store = open_store(&disk).await;
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        disk.restore_sectors();
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert_complete(&store, &chains).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_is_removed_only_after_it_is_refilled() {
+    let (disk, chains) = create_filled_disk().await;
+    let (store, file) = (open_store(&disk).await, list_files(&disk, "data").remove(3));
+    disk.flip_bit(&file.0, 1000);
+    store.scrub(|_| ()).await.unwrap();
+    for is_expected in [true, false] {
+        store.collect_garbage().await.unwrap();
+        assert_eq!(list_files(&disk, "data").contains(&file), is_expected);
+        insert_chains(&store, &chains).await;
+    }
+}

@@ -57,3 +57,16 @@ async fn keeps_the_reserved_space_free() {
     let result = store.insert(TestChain::generate(1, 10).build_records(10), Priority::Live).await;
     assert!(matches!(result, Err(StoreError::DiskFull { .. })));
 }
+
+#[tokio::test(start_paused = true)]
+async fn inserts_resume_after_a_shortage_of_file_descriptors() {
+    const EMFILE: i32 = 24;
+    let (disk, chains) = (MemoryFileSystem::default(), [TestChain::generate(1, 100)]);
+    let store = open_store(&disk).await;
+    disk.lock_faults().open_error = Some(EMFILE);
+    assert!(store.insert(chains[0].build_records(10), Priority::Live).await.is_err());
+    disk.lock_faults().open_error = None;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    insert_chains(&store, &chains).await;
+    assert_complete(&store, &chains).await;
+}
