@@ -106,6 +106,8 @@ pub(crate) struct Context {
     pub recent_repairs: tokio::sync::Mutex<RecentRepairs>,
     pub adoption_lock: tokio::sync::Mutex<()>,
     pub collected_catalogs: CollectedCatalogs,
+    /// Shared from logging an expiry until its catalogue entry is written.
+    pub expiry_lock: tokio::sync::RwLock<()>,
     pass_lock: tokio::sync::Mutex<()>,
     pub stats: Mutex<ArchiveStats>,
 }
@@ -290,6 +292,7 @@ impl Archive {
             recent_repairs: Default::default(),
             adoption_lock: Default::default(),
             collected_catalogs: Default::default(),
+            expiry_lock: Default::default(),
             pass_lock: Default::default(),
             stats: Mutex::default(),
         });
@@ -352,6 +355,16 @@ impl Archive {
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
         self.context.apply_retention(plan, is_dry_run, report_progress).await
+    }
+
+    /// Returns once each expiry that this node has logged is in the catalogue, or has failed.
+    pub async fn wait_for_expiries(&self) {
+        drop(self.context.expiry_lock.write().await);
+    }
+
+    /// Imports the new catalogue entries.
+    pub async fn import_entries(&self) -> Result<(), ArchiveError> {
+        self.context.import_entries(&[]).await
     }
 
     /// Imports what other nodes have committed, and frees the local copies at once.

@@ -30,6 +30,7 @@ impl Context {
         }
         for (window, policy) in plan.held_windows.get(&stream.robot).into_iter().flatten() {
             let blocks = self.store.locate(vec![stream], window.from, window.to).await?.concat();
+            self.hold_loss_declarations(&stream, &blocks, &mut held).await?;
             if status.is_forked {
                 // The clocks of one branch do not date the entries of another.
                 blocks.iter().for_each(|block| held.payloads.insert(block.range.sequences));
@@ -38,6 +39,25 @@ impl Context {
             }
         }
         Ok(held)
+    }
+
+    /// Adds the records that can declare a loss in `blocks`. Without them, their window would become covered.
+    async fn hold_loss_declarations(
+        &self,
+        stream: &StreamKey,
+        blocks: &[Summary],
+        held: &mut HeldEntries,
+    ) -> Result<(), ArchiveError> {
+        let end = blocks.iter().map(|block| (block.last.boot, block.last.monotonic_time)).max();
+        let Some((first, (boot, monotonic_time))) = blocks.first().zip(end) else { return Ok(()) };
+        let is_declaration = move |summary: &Summary| cbb_format::loss::can_start_by(summary, boot, monotonic_time);
+        let later = SequenceRange::new(first.range.sequences.first, SequenceRange::ALL.last);
+        for block in self.store.find_blocks(stream, later, is_declaration).await? {
+            for record in self.read_overlap(stream, &block, later).await?.into_iter().filter(is_declaration) {
+                held.headers.insert(record.range.sequences);
+            }
+        }
+        Ok(())
     }
 
     /// Adds the records of `blocks` that a query of `window` needs. A block can span days.

@@ -12,7 +12,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use crate::archive::Context;
 use crate::catalog::{ExtentId, get_extent_id};
 use crate::garbage::ObjectUsage;
-use crate::receipts::LaterReceipts;
+use crate::receipts::get_receipt;
 use crate::retention::{StreamPlan, create_tombstone};
 use crate::unit_reader::UnitCursor;
 use crate::{ArchiveError, ExpiryCounts, RetentionPlan, ShardView};
@@ -91,7 +91,6 @@ impl Context {
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::default(),
-            receipts: LaterReceipts::new(extents.iter().map(|(_, extent)| &extent.summary).collect(), status.is_forked),
             can_date: self.cluster.get_confirmed_time().is_some(),
         };
         let expiring = extents.iter().filter(|(_, it)| stream_plan.is_expiring(&it.summary, it.policy_tag));
@@ -99,8 +98,7 @@ impl Context {
         let hot_ranges = self.store.list_hot_ranges(&stream, plan.get_latest_cutoff()).await?;
         stream_plan.expiring_runs = widen_to_salt_runs(expiring.chain(hot_ranges.iter().map(|(_, range)| range)));
         let (cutoff, mut branches) = (plan.get_earliest_cutoff(), BTreeMap::<u32, SequenceSet>::new());
-        let cold =
-            extents.iter().filter(|(_, it)| stream_plan.receipts.get_receipt(&it.summary, it.policy_tag) < cutoff);
+        let cold = extents.iter().filter(|(_, it)| get_receipt(&it.summary, it.policy_tag) < cutoff);
         let cold = Vec::from_iter(cold.map(|(branch, extent)| (*branch, extent.summary.range.sequences)));
         for (branch, sequences) in cold.into_iter().chain(self.store.list_hot_ranges(&stream, cutoff).await?) {
             branches.entry(branch).or_default().insert(sequences);
@@ -142,7 +140,7 @@ impl Context {
             let sequences = summary.range.sequences;
             let overlaps = |set: &SequenceSet| !SequenceSet::from_iter([sequences]).intersect(set).is_empty();
             let is_due = rewrites.objects.contains(&id.0) || rewrites.remainders.get(&stream).is_some_and(overlaps);
-            let receipt = plan.map_or(Timestamp::MAX, |plan| plan.receipts.get_receipt(&summary, policy_tag));
+            let receipt = plan.map_or(Timestamp::MAX, |_| get_receipt(&summary, policy_tag));
             match units.last_mut() {
                 Some((unit, is_any_due)) if unit.branch == branch && sequences.first <= unit.sequences.last => {
                     unit.sequences.last = unit.sequences.last.max(sequences.last);

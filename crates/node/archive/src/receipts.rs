@@ -1,10 +1,7 @@
-//! Dates the records that were received while no two clocks agreed: by the receipt of a later extent, or by
-//! the time at which they were first written to an extent.
+//! Dates the records that were received while no two clocks agreed, by the time at which they were first written to
+//! an extent. The receipt of a later sequence is no bound, because live records overtake backlog.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
-
-use cbb_format::{Hash, NANOSECONDS_PER_SECOND, Summary, Timestamp};
+use cbb_format::{NANOSECONDS_PER_SECOND, StoredRecord, Summary, Timestamp};
 
 /// The bits of a policy tag from this one on are the date of an extent without a confirmed receipt, or 0.
 pub(crate) const DATE_SHIFT: u32 = 35;
@@ -25,41 +22,14 @@ fn decode_date(policy_tag: u64) -> Timestamp {
     }
 }
 
-/// The confirmed receipts of one stream's extents, keyed by the entries that they date.
-#[derive(Debug)]
-pub(crate) enum LaterReceipts {
-    /// Without a fork, an extent dates every entry up to its last sequence number.
-    BySequence(BTreeMap<u64, Timestamp>),
-    /// With a fork, it dates only the entries that it descends from. The store's branch numbers do not show
-    /// those, because a record that arrives before its predecessor can be assigned to another branch.
-    ByHash(BTreeMap<Hash, Timestamp>),
+/// Returns the receipt of an extent, or else the date in its `policy_tag`, or else `Timestamp::MAX`, so nothing expires.
+pub(crate) fn get_receipt(summary: &Summary, policy_tag: u64) -> Timestamp {
+    get_confirmed(summary).unwrap_or_else(|| decode_date(policy_tag))
 }
 
-impl LaterReceipts {
-    pub fn new(mut extents: Vec<&Summary>, is_forked: bool) -> Self {
-        if !is_forked {
-            let confirmed = extents.iter().filter(|extent| extent.received_at != Timestamp::MAX);
-            return Self::BySequence(confirmed.map(|it| (it.range.sequences.last, it.received_at)).collect());
-        }
-        extents.sort_by_key(|extent| Reverse(extent.range.sequences.first));
-        let mut receipts = BTreeMap::new();
-        for extent in extents {
-            if let Some(receipt) = get_confirmed(extent).or_else(|| receipts.get(&extent.range.last_hash).copied()) {
-                receipts.insert(extent.range.previous_hash, receipt);
-            }
-        }
-        Self::ByHash(receipts)
-    }
-
-    /// Returns the receipt of `summary`. If that is unconfirmed, it returns the earlier of a later extent's
-    /// receipt and the date in `policy_tag`, and without either `Timestamp::MAX`, so nothing expires.
-    pub fn get_receipt(&self, summary: &Summary, policy_tag: u64) -> Timestamp {
-        let find_later = || match self {
-            Self::BySequence(receipts) => receipts.range(summary.range.sequences.last..).next().map(|(_, time)| *time),
-            Self::ByHash(receipts) => receipts.get(&summary.range.last_hash).copied(),
-        };
-        get_confirmed(summary).unwrap_or_else(|| find_later().unwrap_or(Timestamp::MAX).min(decode_date(policy_tag)))
-    }
+/// Returns the time from which each of `records` ages: its receipt, or else `unit_receipt`.
+pub(crate) fn list_receipts(records: &[StoredRecord], unit_receipt: Timestamp) -> Vec<Timestamp> {
+    records.iter().map(|record| get_confirmed(record.get_summary()).unwrap_or(unit_receipt)).collect()
 }
 
 fn get_confirmed(summary: &Summary) -> Option<Timestamp> {

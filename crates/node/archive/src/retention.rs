@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::boundary::split_last_entry;
 use crate::holds::HeldEntries;
-use crate::receipts::{DATE_SHIFT, LaterReceipts};
+use crate::receipts::{DATE_SHIFT, get_receipt};
 use crate::salts::{CONCEALED_SEEDS_TAG, rewrite_payloads};
 
 /// Set in the tag of an extent that keeps headers for which every rule has expired.
@@ -78,7 +78,6 @@ pub(crate) struct StreamPlan {
     pub boundaries: SequenceSet,
     /// The salt runs in which a payload has expired or may expire in this pass.
     pub expiring_runs: SequenceSet,
-    pub receipts: LaterReceipts,
     /// Whether a rewrite gives a date to an extent that has none, which needs a confirmed time.
     pub can_date: bool,
 }
@@ -130,21 +129,6 @@ impl StreamPlan {
         sequences.subtract(&deleted)
     }
 
-    /// Returns the time from which each of `records` ages. A later receipt bounds an unconfirmed one,
-    /// and `unit_receipt` bounds all of them.
-    pub fn list_receipts(&self, records: &[StoredRecord], unit_receipt: Timestamp) -> Vec<Timestamp> {
-        let last_receipt = records.last().map(|record| self.receipts.get_receipt(record.get_summary(), 0));
-        let mut later_receipt = last_receipt.unwrap_or(Timestamp::MAX).min(unit_receipt);
-        let mut receipts: Vec<Timestamp> = records.iter().map(|record| record.get_summary().received_at).collect();
-        for receipt in receipts.iter_mut().rev() {
-            if *receipt == Timestamp::MAX {
-                *receipt = later_receipt;
-            }
-            later_receipt = *receipt;
-        }
-        receipts
-    }
-
     /// Returns a digest of the rules and holds that apply to all of an extent that was received by
     /// `received_at`, or 0 if no rule does. An extent with that tag need not be read again.
     pub fn compute_tag(&self, summary: &Summary, received_at: Timestamp) -> u64 {
@@ -171,7 +155,7 @@ impl StreamPlan {
             && policy_tag & KEPT_HEADERS_TAG == 0;
         let has_exposed_seed =
             policy_tag & CONCEALED_SEEDS_TAG == 0 && self.expiring_runs.overlaps(summary.range.sequences);
-        let receipt = self.receipts.get_receipt(summary, policy_tag);
+        let receipt = get_receipt(summary, policy_tag);
         let applied_tag = (policy_tag % (1 << DATE_SHIFT)) & !CONCEALED_SEEDS_TAG;
         let is_outdated = ![0, applied_tag].contains(&self.compute_tag(summary, receipt));
         !is_deleted && (has_exposed_seed || is_outdated || (receipt == Timestamp::MAX && self.can_date))
@@ -180,7 +164,7 @@ impl StreamPlan {
     /// Whether a payload of an extent with `summary` and `policy_tag` has expired, or may expire in this pass.
     pub fn is_expiring(&self, summary: &Summary, policy_tag: u64) -> bool {
         summary.flags.intersects(SummaryFlags::REDACTED)
-            || self.plan.may_have_expired(summary, self.receipts.get_receipt(summary, policy_tag))
+            || self.plan.may_have_expired(summary, get_receipt(summary, policy_tag))
     }
 
     /// Whether a tombstone can replace the range of `summary`, whatever its records are.
@@ -298,7 +282,6 @@ mod tests {
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::from_iter([SequenceRange::new(0, 255)]),
-            receipts: LaterReceipts::new(Vec::new(), false),
             can_date: false,
         };
         let chain = TestChain::generate(1, 300);

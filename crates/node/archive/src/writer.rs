@@ -15,7 +15,7 @@ use crate::envelope::encode_envelope;
 use crate::objects::get_object_path;
 use crate::orphans::{COMMIT_TIMEOUT_NS, UploadMarker};
 use crate::pass::{Page, Pass};
-use crate::receipts::encode_date;
+use crate::receipts::{encode_date, list_receipts};
 use crate::salts::{CONCEALED_SEEDS_TAG, conceal_seeds};
 use crate::unit_reader::count_run_ends;
 use crate::{ArchiveError, ExpiryBatch, ExpiryCounts, PassReport, ShardView};
@@ -54,7 +54,7 @@ impl Context {
             let (unit, mut latest_receipt) = (&page.unit, None);
             let run_ends = count_run_ends(records.iter().map(|record| record.get_summary().range));
             if let Some(plan) = &unit.plan {
-                let receipts = plan.list_receipts(&records, unit.receipt);
+                let receipts = list_receipts(&records, unit.receipt);
                 latest_receipt = receipts.iter().copied().max();
                 if unit.deleted.is_none() {
                     (records, page.counts) =
@@ -213,6 +213,7 @@ impl ShardWriter<'_> {
         let (entry, report) = (std::mem::take(&mut self.entry), std::mem::take(&mut self.report));
         if !entry.extents.is_empty() {
             let bytes = encode_envelope(&entry);
+            let expiry_guard = self.context.expiry_lock.read().await;
             if let Some(plan) = self.pass.retention.as_ref().filter(|_| report.expiry.has_deletion()) {
                 let batch = ExpiryBatch {
                     shard: self.shard.id,
@@ -229,6 +230,7 @@ impl ShardWriter<'_> {
             // Even a request that fails may have created the entry.
             let markers = std::mem::take(&mut self.markers);
             self.context.commit_entry(self.shard.id, bytes).await?;
+            drop(expiry_guard);
             for marker in markers {
                 self.context.objects.delete(&marker.to_path()).await?;
             }

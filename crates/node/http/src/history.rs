@@ -1,7 +1,5 @@
 //! Holds, retention, and jobs on stored history.
 
-use std::collections::BTreeSet;
-
 use axum::extract::State;
 use cbb_api::access::Permission;
 use cbb_api::history::{
@@ -13,10 +11,9 @@ use cbb_api::window::format_time;
 use cbb_control_state::{
     Command, CommandError, ControlState, Hold, HoldCommand, HoldSelection, RetentionChange, RetentionCommand,
 };
-use cbb_evidence::Reason;
 use cbb_query::QueryError;
-use cbb_server::history::convert_hold;
 use cbb_server::history::jobs::poll_job;
+use cbb_server::history::{convert_hold, list_expired_robots};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -76,15 +73,10 @@ async fn create_hold(
 ) -> Result<Json<CreatedHold>, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::ManageHolds, &request.selection).await?;
     // A hold with a misspelt robot or zone would keep nothing.
-    let expired_robots: BTreeSet<String> =
-        match principal.open_queries(&state).run_query_in_memory(selection.clone()).await {
-            Ok(result) => (result.get_answer().get_summary().incomplete.iter())
-                .filter(|span| span.reason == Reason::Expired)
-                .map(|span| span.robot.clone())
-                .collect(),
-            Err(QueryError::TooLarge { .. }) => BTreeSet::new(),
-            Err(error) => return Err(error.into()),
-        };
+    match principal.open_queries(&state).run_query_in_memory(selection.clone()).await {
+        Ok(_) | Err(QueryError::TooLarge { .. }) => {}
+        Err(error) => return Err(error.into()),
+    }
     let hold = Hold {
         name: request.name.clone(),
         selection: HoldSelection {
@@ -101,8 +93,14 @@ async fn create_hold(
         created_at: state.node.get_wall_time(),
         released_at: None,
     };
-    let command = Command::Hold(HoldCommand::Create(Box::new(hold)));
+    let command = Command::Hold(HoldCommand::Create(Box::new(hold.clone())));
     state.propose_audited(&principal, "hold.create", Some(&selection.site), &request, command).await?;
+    let expired_robots = list_expired_robots(&state.node, hold.selection).await.map_err(|cause| {
+        HttpError::unavailable(format!(
+            "hold {:?} is in force, but a part may have expired before it: {cause}",
+            hold.name
+        ))
+    })?;
     Ok(Json(CreatedHold {
         hold: find_hold(&state.node.control.get_state(), &principal, &request.name)?,
         expired_robots: expired_robots.into_iter().collect(),

@@ -83,7 +83,9 @@ impl Flusher {
     async fn flush_log(self: Arc<Self>, id: FileId) {
         let disk = &self.tables.disk;
         let attempt = || async {
-            let table = self.write_table(id).await?;
+            let table = self.write_table(id).await;
+            // A full disk has no room for a second copy, so the next attempt keeps the log.
+            let table = table.inspect_err(|_| self.rewrite_backoff.lock().record_outcome(false))?;
             let log = self.tables.get_log(id);
             let mut update = CatalogUpdate::begin(&self.tables).await;
             update.catalog.add_table(table.index, table.data_bytes, &table.entries);

@@ -78,6 +78,8 @@ impl BlockCodec {
                 let is_same_zone_interval = previous.get_summary().last_zone == summary.last_zone;
                 previous.get_summary().range.is_continued_by(&summary.range)
                     && is_same_boot
+                    // A block ages from the receipt of its last record.
+                    && previous.get_summary().received_at <= summary.received_at
                     && (is_same_zone_interval || byte_count - length < MIN_ZONE_INTERVAL_BLOCK_BYTES)
                     && !(previous.is_tombstone() || record.is_tombstone())
                     && byte_count <= self.block_bytes

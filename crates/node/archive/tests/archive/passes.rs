@@ -90,7 +90,7 @@ async fn confirms_only_the_right_digests_without_reading_a_block() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn record_without_a_confirmed_receipt_expires_only_with_a_later_one() {
+async fn record_without_a_confirmed_receipt_does_not_expire_with_a_later_one() {
     let (store, archive, _) = open_memory_node().await;
     let chain = TestChain::generate(0, 20);
     archive_records(&store, &archive, vec![set_receipt(chain.build_record(0, 9), Timestamp::MAX)]).await;
@@ -102,7 +102,7 @@ async fn record_without_a_confirmed_receipt_expires_only_with_a_later_one() {
     assert_eq!(expire_everything().await, Default::default());
     archive_records(&store, &archive, vec![chain.build_record(10, 19)]).await;
     let report = expire_everything().await;
-    assert_eq!((report.expiry.deleted_entries, report.expiry.redacted_events, report.deleted_objects), (19, 1, 2));
+    assert_eq!((report.expiry.deleted_entries, report.expiry.redacted_events, report.deleted_objects), (9, 1, 1));
     assert_eq!(expire_everything().await, Default::default());
 }
 

@@ -86,7 +86,7 @@ async fn fork_at_expired_sequences_is_kept_in_every_tier() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unconfirmed_records_of_a_fork_expire_with_their_descendants_only() {
+async fn unconfirmed_records_of_a_fork_expire_with_no_other_record() {
     let ((store, archive, _), mut chain) = (open_memory_node().await, TestChain::generate(0, 40));
     let (mut dated, mut undated) = (chain.fork_at(10), chain.fork_at(20));
     dated.extend_to(80);
@@ -104,7 +104,7 @@ async fn unconfirmed_records_of_a_fork_expire_with_their_descendants_only() {
     for record in records {
         archive_records(&store, &archive, vec![record]).await;
     }
-    for (cutoff, expected) in [(chain.get_time(0), (0, 79)), (dated.time + DAY_NS, (20, 59))] {
+    for (cutoff, expected) in [(chain.get_time(0), (0, 79)), (dated.time + DAY_NS, (10, 69))] {
         archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap();
         assert_eq!(list_runs(&store, &chain, has_payloads).await, [expected]);
         assert_eq!(archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap(), Default::default());
@@ -228,4 +228,44 @@ async fn unexpired_record_keeps_the_headers_of_its_leaf() {
         assert!(runs[0].0 == 0 && runs[0].1 >= 19, "{runs:?}");
         assert!(records_per_pass > 1 || runs == [(0, 19), (39, 39)], "{runs:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_does_not_expire_with_the_live_records_that_overtook_it() {
+    let chain = TestChain::generate(0, 40);
+    for received_at in [Timestamp::MAX, chain.time + 2 * DAY_NS] {
+        let (store, archive, _) = open_memory_node().await;
+        let backlog = set_receipt(chain.build_record(10, 19), received_at);
+        archive_records(&store, &archive, vec![backlog, chain.build_record(20, 29)]).await;
+        archive_records(&store, &archive, vec![chain.build_record(30, 39)]).await;
+        archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
+        assert_eq!(list_runs(&store, &chain, has_payloads).await, [(10, 19)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hold_keeps_a_later_loss_declaration() {
+    let ((store, archive, _), mut chain) = (open_memory_node().await, TestChain::generate(0, 905));
+    let overflow = cbb_format::system::SystemEvent::Overflow {
+        refused_count: 1,
+        first_monotonic_time: 0,
+        last_monotonic_time: 50_000_000,
+    };
+    chain.append_event(overflow.get_type(), overflow.encode());
+    chain.extend_to(1000);
+    archive_records(&store, &archive, chain.build_records(10)).await;
+    let (mut plan, window) =
+        (create_plan(chain.time + DAY_NS), Window { from: chain.get_time(3), to: chain.get_time(5) });
+    plan.held_windows.insert(chain.stream.robot, vec![(window, ClockPolicy::new(DAY_NS, Timestamp::MIN))]);
+    archive.apply_retention(plan, false, |_| ()).await.unwrap();
+    let runs = list_runs(&store, &chain, |record| !record.is_tombstone()).await;
+    assert!(runs.contains(&(900, 909)), "{runs:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "expired payloads are served again")]
+async fn known_issue_old_copy_of_a_spool_revives_expired_payloads() {
+    let (store, _archive, _, chain) = open_expired_node().await;
+    insert_record(&store, set_receipt(chain.build_record(40, 59), chain.time + 3 * DAY_NS)).await;
+    assert!(list_runs(&store, &chain, has_payloads).await.is_empty(), "expired payloads are served again");
 }

@@ -8,7 +8,7 @@ use cbb_control_state::{ControlState, HoldSelection};
 use cbb_evidence::{Answer, Circle, Selection};
 use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
-use cbb_query::QueryError;
+use cbb_query::{QueryError, QueryResult};
 
 use crate::Node;
 
@@ -52,6 +52,32 @@ fn list_held_entries(answer: &Answer) -> BTreeMap<ChainId, SequenceSet> {
     entries.into_iter().map(|(chain, ranges)| (chain, ranges.into())).collect()
 }
 
+/// Answers a selection in slices of its window that fit in memory.
+pub(super) struct SlicedQuery<'a> {
+    node: &'a Node,
+    selection: Selection,
+    slices: Vec<(i64, i64)>,
+}
+
+impl<'a> SlicedQuery<'a> {
+    pub fn new(node: &'a Node, selection: Selection) -> Self {
+        Self { node, slices: vec![(selection.from, selection.to)], selection }
+    }
+
+    pub async fn run_next(&mut self) -> Result<Option<QueryResult>, String> {
+        let queries = self.node.queries.with_scope(cbb_evidence::SiteScope::All);
+        while let Some((from, to)) = self.slices.pop() {
+            match queries.run_query_in_memory(Selection { from, to, ..self.selection.clone() }).await {
+                Err(QueryError::TooLarge { .. }) if from.abs_diff(to) > MIN_SLICE_NS => {
+                    self.slices.extend([(from, from.midpoint(to)), (from.midpoint(to), to)]);
+                }
+                result => return result.map(Some).map_err(|error| error.to_string()),
+            }
+        }
+        Ok(None)
+    }
+}
+
 /// Adds what `hold` needs to `plan`, or fails if that is not certain.
 pub(super) async fn protect_hold(
     node: &Node,
@@ -71,20 +97,8 @@ pub(super) async fn protect_hold(
         let policy = ClockPolicy::new(site.clock_error_bound_ns, robot.enrolled_at);
         plan.held_windows.entry(robot.id).or_default().push((window, policy));
     }
-    let mut slices = vec![(hold.from, hold.to)];
-    while let Some((from, to)) = slices.pop() {
-        let result = match node
-            .queries
-            .with_scope(cbb_evidence::SiteScope::All)
-            .run_query_in_memory(Selection { from, to, ..selection.clone() })
-            .await
-        {
-            Err(QueryError::TooLarge { .. }) if from.abs_diff(to) > MIN_SLICE_NS => {
-                slices.extend([(from, from.midpoint(to)), (from.midpoint(to), to)]);
-                continue;
-            }
-            result => result.map_err(|error| error.to_string())?,
-        };
+    let mut slices = SlicedQuery::new(node, selection);
+    while let Some(result) = slices.run_next().await? {
         if !result.get_answer().get_header().is_fork_absence_confirmed {
             return Err("too few replicas answered".into());
         }

@@ -1,6 +1,7 @@
 //! Connects the cold tier to the control plane: shards, retention, holds and operators' jobs.
 
 mod adoption;
+mod hold_check;
 mod holds;
 pub mod jobs;
 
@@ -16,6 +17,7 @@ use cbb_format::{
 };
 use cbb_platform::Platform;
 use cbb_storage::{DamageReport, Store};
+pub use hold_check::list_expired_robots;
 pub use holds::convert_hold;
 
 use crate::Node;
@@ -63,6 +65,7 @@ impl History {
 pub(crate) fn connect_node(node: &Arc<Node>) {
     let _ = node.history.cluster.node.set(Arc::downgrade(node));
     jobs::register_handler(node);
+    hold_check::register_handler(node);
     adoption::register_handler(node);
 }
 

@@ -70,3 +70,15 @@ async fn inserts_resume_after_a_shortage_of_file_descriptors() {
     insert_chains(&store, &chains).await;
     assert_complete(&store, &chains).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn flush_needs_no_room_for_a_second_copy_of_the_log() {
+    let (disk, chains) = (MemoryFileSystem::default(), [TestChain::generate(1, 5000)]);
+    let store = open_store_with(&disk, StoreConfig { memtable_bytes: 64 << 20, ..create_small_config() }).await;
+    store.insert(chains[0].build_records(10), Priority::Live).await.unwrap();
+    disk.lock_faults().capacity_bytes = Some(list_files(&disk, "log")[0].1 * 3 / 2);
+    let _ = store.flush().await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    store.flush().await.unwrap();
+    assert_complete(&store, &chains).await;
+}
