@@ -223,24 +223,6 @@ pub(crate) async fn read_held_hash(
     }
 }
 
-impl Reader {
-    /// As [`Store::contains`](crate::Store::contains).
-    pub async fn contains(&self, stream: &StreamKey, sequence: u64, hash: &Hash) -> Result<bool, StoreError> {
-        let ranges = self.tables.streams.get_durable_ranges(stream);
-        let ranges = ranges.iter().filter(|(_, range)| range.sequences.contains(sequence));
-        for (layer, range) in Vec::from_iter(ranges) {
-            let held_hash = match sequence == range.sequences.last {
-                true => Some(Some(range.last_hash)),
-                false => read_held_hash(self, stream, layer.branch, sequence).await?,
-            };
-            if held_hash.is_some_and(|held| held.is_none_or(|held| held == *hash)) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-}
-
 /// Turns damage into a missing value.
 fn ignore_damage<T>(result: Result<Option<T>, StoreError>) -> Result<Option<T>, StoreError> {
     match result {

@@ -13,7 +13,7 @@ use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
 use crate::index::{Entry, Node, Page, Search, read_all_entries};
 use crate::reader::Reader;
-use crate::reread::reread_damage;
+use crate::reread::{reread_damage, run_rereader};
 use crate::table::TableWriter;
 use crate::tables::{CatalogUpdate, Tables};
 
@@ -213,6 +213,8 @@ async fn evict_removed_files(reader: &Reader) {
 
 /// Collects garbage until the store fails or closes.
 pub(crate) async fn run_garbage_collector(reader: Reader) {
+    // It decides when damaged blocks become garbage.
+    reader.disk.tasks.spawn(run_rereader(reader.clone()));
     let (mut deadlines, mut file_ids) = (BTreeMap::<FileId, Instant>::new(), Vec::<FileId>::new());
     while reader.disk.check_failure().is_ok() {
         tokio::time::sleep(MAINTENANCE_INTERVAL * 5).await;

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_format::StoredRecord;
+use cbb_format::{ChainRange, StoredRecord, StreamKey};
 use tokio::time::Instant;
 
+use crate::branching::read_held_hash;
 use crate::catalog::UNREAD_BYTES_OFFSET;
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
@@ -22,14 +23,24 @@ use crate::{Priority, StoreError};
 const MIN_REREAD_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REREAD_INTERVAL: Duration = Duration::from_secs(600);
 
+/// Whether the store holds the sequences of `range`, and its last entry by hash or as expired.
+async fn is_held(reader: &Reader, stream: &StreamKey, range: ChainRange) -> Result<bool, StoreError> {
+    let held = reader.tables.streams.get_durable_ranges(stream);
+    for (layer, _) in held.get_layers() {
+        let hash = read_held_hash(reader, stream, layer.branch, range.sequences.last).await?;
+        if hash.is_some_and(|hash| hash.is_none_or(|hash| hash == range.last_hash))
+            && held.covers(*layer, range.sequences)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Inserts the records of the block or extent of `entry`, unless the store holds its entries.
 async fn restore_entry(reader: &Reader, entry: &Entry) -> Result<(), StoreError> {
     let (stream, range) = (&entry.summary.stream, entry.summary.range);
-    let held = reader.tables.streams.get_durable_ranges(stream);
-    if reader.tables.streams.get_catalog().manifest.is_removed(entry)
-        || (held.list_sequences(|_| true).covers(range.sequences)
-            && reader.contains(stream, range.sequences.last, &range.last_hash).await?)
-    {
+    if reader.tables.streams.get_catalog().manifest.is_removed(entry) || is_held(reader, stream, range).await? {
         return Ok(());
     }
     let mut sequence = range.sequences.first;

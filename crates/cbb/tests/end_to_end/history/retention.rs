@@ -258,3 +258,23 @@ async fn evidence_of_a_finding_has_no_entry() {
     assert!(evidence.len() > 100 && cbb_format::Segment::get_envelope_bytes(&evidence) == evidence);
     assert!(cbb_format::Segment::parse_prefix(evidence.into()).is_err());
 }
+
+#[tokio::test]
+async fn hold_warns_of_an_expiry_that_its_node_has_missed() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    let incident =
+        Incident::record(&cluster, &[json!({"type": "lidar", "payload": 1}), json!({"type": "brake"})]).await;
+    cluster.run("retention set --type lidar --max-age 1s").await.assert_success();
+    cluster.nodes.kill_node(0).await.unwrap();
+    let expire_payload = async || {
+        cluster.run("retention apply").await;
+        (list_reasons(&run_query(&cluster, &incident.selection).await) == ["cart expired"]).then_some(())
+    };
+    wait_until("the payload has expired", expire_payload).await;
+    cluster.nodes.start_node(0).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    for (name, is_expired) in [("lidar", true), ("brake", false)] {
+        let output = cluster.run(&format!("hold create {name} {} --type {name}", incident.selection)).await;
+        assert_eq!(output.assert_success().stderr.contains("already expired"), is_expired, "{name}");
+    }
+}

@@ -233,25 +233,24 @@ async fn unexpired_record_keeps_the_headers_of_its_leaf() {
 #[tokio::test(start_paused = true)]
 async fn backlog_does_not_expire_with_the_live_records_that_overtook_it() {
     let chain = TestChain::generate(0, 40);
+    // An extent expires as a whole.
     for received_at in [Timestamp::MAX, chain.time + 2 * DAY_NS] {
         let (store, archive, _) = open_memory_node().await;
         let backlog = set_receipt(chain.build_record(10, 19), received_at);
         archive_records(&store, &archive, vec![backlog, chain.build_record(20, 29)]).await;
         archive_records(&store, &archive, vec![chain.build_record(30, 39)]).await;
         archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
-        assert_eq!(list_runs(&store, &chain, has_payloads).await, [(10, 19)]);
+        assert_eq!(list_runs(&store, &chain, has_payloads).await, [(10, 29)]);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn hold_keeps_a_later_loss_declaration() {
     let ((store, archive, _), mut chain) = (open_memory_node().await, TestChain::generate(0, 905));
-    let overflow = cbb_format::system::SystemEvent::Overflow {
-        refused_count: 1,
-        first_monotonic_time: 0,
-        last_monotonic_time: 50_000_000,
-    };
-    chain.append_event(overflow.get_type(), overflow.encode());
+    let (first_monotonic_time, last_monotonic_time) = (0, 50_000_000);
+    let loss =
+        cbb_format::system::SystemEvent::Overflow { refused_count: 1, first_monotonic_time, last_monotonic_time };
+    chain.append_event("cbb.loss:16", loss.encode());
     chain.extend_to(1000);
     archive_records(&store, &archive, chain.build_records(10)).await;
     let (mut plan, window) =
