@@ -280,7 +280,8 @@ impl ScopedEngine {
 
     fn create_session(&self, is_state_confirmed: bool, is_last_attempt: bool) -> Session {
         let Engine { cluster, replica, options, stats, .. } = &*self.0;
-        let (platform, state, sites) = (cluster.platform.clone(), cluster.control.get_state(), self.1.clone());
+        let (platform, sites) = (cluster.platform.clone(), self.1.clone());
+        let state = if is_state_confirmed { cluster.control.get_state() } else { replica.get_provisional_state() };
         let shards = ShardClient { cluster: cluster.clone(), state: state.clone(), user: self.2, is_last_attempt };
         let fetcher = Arc::new(Fetcher {
             platform: platform.clone(),

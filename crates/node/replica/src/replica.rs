@@ -107,6 +107,11 @@ impl Replica {
         live_replicas.min_by_key(|node| control.is_node_unwritable(*node)) == Some(*node_id)
     }
 
+    /// Returns the control state with the chains and keys that saved segments prove, and that await a Raft majority.
+    pub fn get_provisional_state(&self) -> Arc<cbb_control_state::ControlState> {
+        self.0.get_provisional_state(None)
+    }
+
     /// Saves records that a node has verified before. This node need not be one of their replicas.
     pub async fn save_records(&self, records: Vec<StoredRecord>) -> Result<(), WriteError> {
         self.0.save_records(records).await

@@ -150,6 +150,7 @@ async fn saves_and_lists_new_keys_and_chains_without_a_majority() {
     run_boot(&cluster, "", &[ROTATE, "second"]).await;
     wipe_spool(&cluster);
     run_boot(&cluster, "", &["third"]).await;
+    assert_types(&cluster, &["first", "second", "third"]).await;
 }
 
 #[tokio::test]
