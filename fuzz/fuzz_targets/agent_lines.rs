@@ -2,11 +2,12 @@
 
 #![no_main]
 
+use std::io::Write;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use cbb_agent::{SavedRanges, serve_stdio};
+use cbb_agent::{SavedRanges, StreamMonitor, serve_stdio};
 use cbb_client::SalvagedSpool;
 use cbb_format::{Citation, DecodedSegment, Segment, Token};
 use cbb_fuzz::block_on;
@@ -14,6 +15,8 @@ use cbb_fuzz::robot::{ROBOT_DIRECTORY, create_robot};
 use cbb_platform::MemoryFileSystem;
 use cbb_storage::testing::create_memory_platform;
 use serde_json::json;
+
+static MONITOR: LazyLock<Arc<StreamMonitor>> = LazyLock::new(|| StreamMonitor::start().unwrap());
 
 fn list_seeds() -> Vec<Vec<u8>> {
     let token = Citation::from(Token::new(Default::default(), &Default::default(), Default::default())).to_string();
@@ -30,6 +33,9 @@ fn list_seeds() -> Vec<Vec<u8>> {
 }
 
 fn check_input(input: &[u8]) -> Option<()> {
+    let ((reader, mut writer), bytes) = (std::io::pipe().unwrap(), input.to_vec());
+    std::thread::spawn(move || writer.write_all(&bytes));
+    let input = MONITOR.add_stream(reader.into(), 0).unwrap();
     block_on(async {
         let platform = create_memory_platform(&MemoryFileSystem::default(), 1);
         let robot = create_robot(platform.clone());

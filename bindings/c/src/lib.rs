@@ -165,8 +165,10 @@ pub unsafe extern "C" fn cbb_record(
             .filter_map(|token| omissions.check("citation", decode_token(token, "citations")))
             .collect();
         let names = omissions.check("subjects", read_slice(event.subjects, event.subject_count, "subjects"));
-        let subjects: Vec<_> = (names.unwrap_or_default().iter())
-            .filter_map(|&name| omissions.check("subject", read_text(name, "subjects").map(Name::from)))
+        let subjects: Vec<_> = (names.unwrap_or_default().iter().enumerate())
+            .filter_map(|(index, &name)| {
+                omissions.check(format_args!("subjects[{index}]"), read_text(name, "subjects").map(Name::from))
+            })
             .collect();
         let pose = event.pose.as_ref().map(|pose| Pose::from_metres(pose.x, pose.y, pose.heading));
         let payload = omissions.check("payload", read_slice(event.payload.cast(), event.payload_size, "payload"));
@@ -181,6 +183,7 @@ pub unsafe extern "C" fn cbb_record(
             urgent: event.urgent,
             retained: event.retained,
             observed: event.observed,
+            age: Duration::ZERO,
         };
         let recorded = recorder.record_with_omissions(&event, omissions)?;
         if !omissions.is_empty() {

@@ -55,11 +55,11 @@ fn extract_list<T: std::str::FromStr<Err: std::fmt::Display>>(
     omissions: &mut Omissions,
 ) -> Vec<T> {
     let elements = list.and_then(|list| omissions.check(name, list.extract::<Vec<Bound<'_, PyAny>>>()));
-    let parse_element = |element: Bound<'_, PyAny>| {
-        let text = omissions.check(name, element.extract::<PyBackedStr>())?;
-        omissions.check(name, text.parse())
+    let parse_element = |(index, element): (usize, Bound<'_, PyAny>)| {
+        let text = omissions.check(format_args!("{name}[{index}]"), element.extract::<PyBackedStr>())?;
+        omissions.check(format_args!("{name}[{index}]"), text.parse())
     };
-    elements.into_iter().flatten().filter_map(parse_element).collect()
+    elements.into_iter().flatten().enumerate().filter_map(parse_element).collect()
 }
 
 /// Identifies a recorded event.
@@ -127,7 +127,7 @@ impl Recorder {
         Self::new(cbb_agent::Recorder::connect(&socket_path, source, convert_timeout(response_timeout)?), false)
     }
 
-    #[pyo3(signature = (event_type, payload = None, *, zone = None, citations = None, pose = None, subjects = None, source = None, urgent = false, retained = false, observed = false))]
+    #[pyo3(signature = (event_type, payload = None, *, zone = None, citations = None, pose = None, subjects = None, source = None, urgent = false, retained = false, observed = false, age = None))]
     #[expect(clippy::too_many_arguments, reason = "they are keyword arguments in Python")]
     fn record(
         &self,
@@ -138,10 +138,11 @@ impl Recorder {
         citations: Option<Bound<'_, PyAny>>,
         pose: Option<Bound<'_, PyAny>>,
         subjects: Option<Bound<'_, PyAny>>,
-        source: Option<&str>,
+        source: Option<Bound<'_, PyAny>>,
         #[pyo3(from_py_with = PyAnyMethods::is_truthy)] urgent: bool,
         #[pyo3(from_py_with = PyAnyMethods::is_truthy)] retained: bool,
         #[pyo3(from_py_with = PyAnyMethods::is_truthy)] observed: bool,
+        age: Option<Bound<'_, PyAny>>,
     ) -> PyResult<Option<Receipt>> {
         let (recorder, omissions, mut storage) = (self.get_recorder()?, &mut Omissions::default(), None);
         let event_type = event_type
@@ -150,6 +151,9 @@ impl Recorder {
         let payload = payload.as_ref().and_then(|it| omissions.check("payload", extract_payload(it, &mut storage)));
         let zone = zone.map(|zone| omissions.check("zone", zone.extract::<PyBackedStr>()));
         let pose = pose.and_then(|pose| omissions.check("pose", pose.extract::<[f64; 3]>()));
+        let source = source.and_then(|source| omissions.check("source", source.extract::<PyBackedStr>()));
+        let age = age.and_then(|age| omissions.check("age", age.extract::<f64>()));
+        let age = age.and_then(|seconds| omissions.check("age", Duration::try_from_secs_f64(seconds)));
         let event = Event {
             event_type: &event_type,
             payload: payload.unwrap_or_default(),
@@ -157,10 +161,11 @@ impl Recorder {
             citations: &extract_list::<Citation>(citations, "citations", omissions),
             pose: pose.and_then(|[x, y, heading]| omissions.check("pose", Pose::from_metres(x, y, heading))),
             subjects: &extract_list::<Name>(subjects, "subjects", omissions),
-            source,
+            source: source.as_deref(),
             urgent,
             retained,
             observed,
+            age: age.unwrap_or_default(),
         };
         let token = match self.is_embedded && event.payload.len() < MIN_DETACHED_PAYLOAD_BYTES {
             true => recorder.record_with_omissions(&event, omissions),

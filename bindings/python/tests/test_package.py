@@ -94,6 +94,8 @@ def test_event_is_kept_without_its_invalid_field(fleet: Fleet) -> None:
         {"pose": (1, 2)},
         {"payload": bytes(9 << 20)},
         {"payload": object()},
+        {"source": b"plc"},
+        {"age": -1},
     ]
     agent, socket_path = fleet.start_agent("cart")
     for recorder in [

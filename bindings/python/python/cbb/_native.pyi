@@ -58,6 +58,7 @@ class Recorder:
         urgent: bool = False,
         retained: bool = False,
         observed: bool = False,
+        age: float | None = None,
     ) -> Receipt | None:
         """Record an event without waiting for disk or network.
 

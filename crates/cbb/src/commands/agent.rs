@@ -1,14 +1,17 @@
 //! `cbb agent`: the robot library behind JSON Lines, and the commands that control it.
 
 use std::num::NonZeroU64;
+use std::os::fd::{FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_agent::messages::Command;
-use cbb_agent::{DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder, SavedRanges, SocketServer, serve_stdio};
+use cbb_agent::{
+    DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder, SavedRanges, SocketServer, StreamMonitor, serve_stdio,
+};
 use cbb_client::{ClientError, OfflineRobot, Robot};
-use cbb_platform::Platform;
+use cbb_platform::{Clock, Platform, SystemClock};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::destination::start_spinner;
@@ -130,8 +133,16 @@ impl UploadArguments {
 
     /// Shuts `robot` down, and returns the exit status.
     pub async fn shut_down(&self, robot: &Robot) -> CommandResult {
+        self.wait_for_shutdown(robot, robot.shutdown(self.drain_timeout)).await
+    }
+
+    async fn wait_for_shutdown(
+        &self,
+        robot: &Robot,
+        shutdown: impl Future<Output = Result<bool, ClientError>>,
+    ) -> CommandResult {
         let progress = start_spinner("waiting until the cluster has saved everything");
-        let is_saved = robot.shutdown(self.drain_timeout).await?;
+        let is_saved = shutdown.await?;
         progress.finish_and_clear();
         Ok(self.report_drain(robot, is_saved))
     }
@@ -156,18 +167,29 @@ pub async fn run(arguments: Arguments) -> CommandResult {
         return control_agent(control);
     }
     let (upload, stop) = (arguments.upload, listen_for_termination()?);
-    // The socket is bound first, so that a wrong path does not leave an unclean boot in the chain.
-    let server = arguments.socket.as_deref().map(SocketServer::bind).transpose()?;
-    let robot = upload.open_robot(&arguments.robot_directory.expect("clap requires it without a subcommand"))?;
-    if let Some(server) = server {
-        let robot = robot.start(Arc::new(()));
-        server.serve(&robot, stop).await;
-        return upload.shut_down(&robot).await;
+    let monitor = StreamMonitor::start()?;
+    let directory = arguments.robot_directory.expect("clap requires it without a subcommand");
+    let open_robot = || anyhow::Ok(upload.open_robot(&directory)?.with_input_queue(monitor.clone()));
+    if let Some(path) = &arguments.socket {
+        // The socket is bound first, so that a wrong path does not leave an unclean boot in the chain.
+        let server = SocketServer::bind(path)?;
+        let robot = open_robot()?.start(Arc::new(()));
+        let prepare_shutdown = async {
+            stop.await;
+            robot.prepare_shutdown(upload.drain_timeout).await
+        };
+        let deadline = server.serve(&robot, &monitor, prepare_shutdown).await;
+        return upload.wait_for_shutdown(&robot, robot.finish_shutdown(deadline)).await;
     }
+    // Closing stdin at the end of the session fails the producer's further writes, which would be lost.
+    // SAFETY: Rust's runtime opens descriptor 0 if it is closed, and this command uses it nowhere else.
+    let input = unsafe { OwnedFd::from_raw_fd(0) };
+    // The monitor dates the lines that arrive while the spool is opened.
+    let input = monitor.add_stream(input, SystemClock.get_monotonic_time())?;
+    let robot = open_robot()?;
     let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
     let robot = robot.start(saved_ranges.clone());
-    let (input, output) = (tokio::io::stdin(), tokio::io::stdout());
-    let is_saved = serve_stdio(&robot, &saved_ranges, input, output, stop, upload.drain_timeout).await?;
+    let is_saved = serve_stdio(&robot, &saved_ranges, input, tokio::io::stdout(), stop, upload.drain_timeout).await?;
     Ok(upload.report_drain(&robot, is_saved))
 }
 

@@ -1,5 +1,7 @@
 //! `cbb agent` on stdio and on a socket.
 
+mod inputs;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! A client of the agent's socket that a stalled or absent agent never blocks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -16,13 +16,18 @@ use crate::AgentError;
 use crate::lines::LineSplitter;
 use crate::messages::{Command, Response, append_line};
 use crate::socket::BURST_INTERVAL;
+use crate::stream::poll_readable;
 
 /// The limit of requests that wait for a stalled or restarting agent.
 const SEND_BUFFER_BYTES: usize = 16 << 20;
 /// The interval at which buffered requests are retried and commands are polled.
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
-/// The span in which events waited longer than this for an absent agent is incomplete.
-const MAX_EVENT_DELAY: Duration = Duration::from_secs(2);
+/// The interval at which an idle input checks whether the agent has restarted.
+const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// An event's age is not sent below this.
+const MIN_STATED_AGE: Duration = Duration::from_millis(10);
+/// The blank bytes after a request's opening brace, which `"age_ms":N,` replaces when it is sent.
+const AGE_FIELD_BYTES: usize = 32;
 /// How long a call in a burst polls for its response before it sleeps.
 const RESPONSE_POLL_DURATION: Duration = Duration::from_micros(50);
 
@@ -33,6 +38,18 @@ struct Request {
     event_count: u64,
     /// When the first of them happened, or `None` for a command that reports no event.
     event_time: Option<Instant>,
+    /// The age of `event_time` from which the line states it.
+    min_stated_age: Duration,
+}
+
+impl Request {
+    /// Makes the line state how long ago `event_time` is now.
+    fn update_age(&mut self) {
+        if let Some(age) = self.event_time.map(|time| time.elapsed()).filter(|age| *age >= self.min_stated_age) {
+            let field = format!(r#""age_ms":{},"#, age.as_millis().clamp(1, u64::MAX.into()));
+            self.line[1..][..field.len()].copy_from_slice(field.as_bytes());
+        }
+    }
 }
 
 struct Connection {
@@ -49,8 +66,8 @@ struct Connection {
     awaited: Vec<(u64, Option<Response>)>,
     /// The events that were lost and not yet reported, and when the first of them happened.
     dropped_events: Option<(u64, Instant)>,
-    /// The input that each new stream opens.
-    input: Option<String>,
+    /// The inputs that each new stream opens.
+    inputs: BTreeSet<String>,
     has_retry_thread: bool,
     last_call_end: Instant,
 }
@@ -74,20 +91,21 @@ impl AgentClient {
             next_request_id: 0,
             awaited: Vec::new(),
             dropped_events: None,
-            input: None,
+            inputs: BTreeSet::new(),
             has_retry_thread: false,
             last_call_end: Instant::now(),
         };
         Ok(Self { connection: Arc::new(Mutex::new(connection)), response_timeout })
     }
 
-    /// Sends one event. Returns `None` if it is queued but not answered within the response
-    /// timeout. While earlier requests are unanswered, it does not wait at all.
-    pub(crate) fn send_event(&self, request: &impl Serialize) -> Result<Option<Response>, AgentError> {
+    /// Sends one event, which happened `age` ago. Returns `None` if it is queued but not
+    /// answered within the response timeout. While earlier requests are unanswered, it does not wait at all.
+    pub(crate) fn send_event(&self, request: &impl Serialize, age: Duration) -> Result<Option<Response>, AgentError> {
+        let event_time = subtract_age(age);
         let mut connection = self.connection.lock();
         connection.exchange_messages();
         let can_wait = connection.is_idle();
-        let id = connection.enqueue_request(request, Some(Instant::now()))?;
+        let id = connection.enqueue_request(request, Some(event_time))?;
         connection.awaited.push((id, None));
         let start = Instant::now();
         let deadline = start + if can_wait { self.response_timeout } else { Duration::ZERO };
@@ -109,8 +127,8 @@ impl AgentClient {
         let mut connection = self.connection.lock();
         let id = connection.enqueue_request(command, None)?;
         match command {
-            Command::OpenInput { name } => connection.input = Some(name.clone()),
-            Command::CloseInput {} => connection.input = None,
+            Command::OpenInput { name } => drop(connection.inputs.insert(name.clone())),
+            Command::CloseInput {} => connection.inputs.clear(),
             _ => {}
         }
         connection.awaited.push((id, None));
@@ -127,15 +145,14 @@ impl AgentClient {
 
     pub(crate) fn report_dropped_events(&self, event_count: u64, age: Duration) -> Result<(), AgentError> {
         let mut connection = self.connection.lock();
-        let now = Instant::now();
-        let event_time = (event_count > 0 || !age.is_zero()).then(|| now.checked_sub(age).unwrap_or(now));
+        let event_time = (event_count > 0 || !age.is_zero()).then(|| subtract_age(age));
         count_dropped_events(&mut connection.dropped_events, event_count, event_time);
         self.start_retry_thread(&mut connection)
     }
 
-    /// Delivers what is buffered even if the caller records nothing more.
+    /// Delivers what is buffered, and reopens the input at a restarted agent, even if the caller records nothing more.
     fn start_retry_thread(&self, connection: &mut Connection) -> Result<(), AgentError> {
-        if !connection.is_idle() && !connection.has_retry_thread {
+        if connection.needs_retry_thread() && !connection.has_retry_thread {
             let weak_connection = Arc::downgrade(&self.connection);
             let builder = std::thread::Builder::new().name("cbb-agent-retry".into());
             builder.spawn(move || retry_until_idle(&weak_connection))?;
@@ -145,19 +162,38 @@ impl AgentClient {
     }
 }
 
+impl Drop for AgentClient {
+    fn drop(&mut self) {
+        self.connection.lock().report_unsent_events();
+    }
+}
+
 fn retry_until_idle(connection: &Weak<Mutex<Connection>>) {
+    let mut interval = RETRY_INTERVAL;
     loop {
-        std::thread::sleep(RETRY_INTERVAL);
+        std::thread::sleep(interval);
         let Some(connection) = connection.upgrade() else {
             return;
         };
         let mut connection = connection.lock();
+        // Without an unanswered request, only its end makes the stream readable.
+        let has_ended = |stream: &UnixStream| matches!(poll_readable(stream, Some(Duration::ZERO)), Ok(true));
+        if connection.is_idle() && connection.stream.as_ref().is_some_and(has_ended) {
+            connection.disconnect();
+        }
         connection.exchange_messages();
-        if connection.is_idle() {
+        if !connection.needs_retry_thread() {
             connection.has_retry_thread = false;
             return;
         }
+        interval = if connection.is_idle() { INPUT_CHECK_INTERVAL } else { RETRY_INTERVAL };
     }
+}
+
+/// Returns the time `age` ago.
+fn subtract_age(age: Duration) -> Instant {
+    let now = Instant::now();
+    now.checked_sub(age.min(Duration::from_secs(u32::MAX.into()))).unwrap_or(now)
 }
 
 fn count_dropped_events(dropped_events: &mut Option<(u64, Instant)>, event_count: u64, event_time: Option<Instant>) {
@@ -180,29 +216,42 @@ impl Connection {
         self.unsent.is_empty() && self.unanswered.is_empty() && self.dropped_events.is_none()
     }
 
+    fn needs_retry_thread(&self) -> bool {
+        !self.is_idle() || !self.inputs.is_empty()
+    }
+
     fn enqueue_request(&mut self, request: &impl Serialize, event_time: Option<Instant>) -> Result<u64, AgentError> {
         let event_count = event_time.is_some().into();
-        if self.unsent_bytes >= SEND_BUFFER_BYTES {
+        // A full buffer must not refuse the command that waits until it is delivered.
+        if self.unsent_bytes >= if event_time.is_some() { SEND_BUFFER_BYTES } else { 2 * SEND_BUFFER_BYTES } {
             count_dropped_events(&mut self.dropped_events, event_count, event_time);
             return Err(AgentError::SendBufferFull { limit_bytes: SEND_BUFFER_BYTES });
         }
         self.enqueue_drop_report();
-        Ok(self.push_request(request, event_count, event_time))
+        Ok(self.push_request(request, event_count, event_time, MIN_STATED_AGE))
     }
 
     fn enqueue_drop_report(&mut self) {
         if let Some((event_count, event_time)) = self.dropped_events.take() {
-            let age_ms = event_time.elapsed().as_millis() as u64 + 1;
-            self.push_request(&Command::ReportDroppedEvents { event_count, age_ms }, event_count, Some(event_time));
+            let command = Command::ReportDroppedEvents { event_count, age_ms: 0 };
+            self.push_request(&command, event_count, Some(event_time), Duration::ZERO);
         }
     }
 
-    fn push_request(&mut self, request: &impl Serialize, event_count: u64, event_time: Option<Instant>) -> u64 {
+    fn push_request(
+        &mut self,
+        request: &impl Serialize,
+        event_count: u64,
+        event_time: Option<Instant>,
+        min_stated_age: Duration,
+    ) -> u64 {
         let mut line = Vec::with_capacity(1024);
+        line.resize(AGE_FIELD_BYTES, b' ');
         append_line(&mut line, request);
+        line.swap(0, AGE_FIELD_BYTES);
         self.unsent_bytes += line.len();
         self.next_request_id += 1;
-        self.unsent.push_back(Request { id: self.next_request_id, line, event_count, event_time });
+        self.unsent.push_back(Request { id: self.next_request_id, line, event_count, event_time, min_stated_age });
         self.next_request_id
     }
 
@@ -225,13 +274,11 @@ impl Connection {
     fn write_or_disconnect(&mut self) {
         if self.stream.is_none() {
             self.stream = connect_stream(&self.path).ok();
-            if let Some(name) = self.input.clone().filter(|_| self.stream.is_some()) {
-                self.push_request(&Command::OpenInput { name }, 0, None);
+            for name in self.stream.as_ref().map(|_| self.inputs.clone()).unwrap_or_default() {
+                self.push_request(&Command::OpenInput { name }, 0, None, Duration::ZERO);
+                // It goes first, so that the agent knows the input if this process ends before its buffer is sent.
+                self.unsent.rotate_right(1);
             }
-            // The agent dates an event by its arrival, so the span in which it happened lacks it.
-            let first_time = self.unsent.iter().find_map(|request| request.event_time);
-            let late_time = first_time.filter(|time| self.stream.is_some() && time.elapsed() > MAX_EVENT_DELAY);
-            count_dropped_events(&mut self.dropped_events, 0, late_time);
         }
         if self.write_requests().is_err() {
             // The responses that precede the end of the stream are valid.
@@ -256,6 +303,9 @@ impl Connection {
             return Ok(());
         };
         while let Some(request) = self.unsent.front_mut() {
+            if self.written_bytes == 0 {
+                request.update_age();
+            }
             // A C host process may not ignore SIGPIPE.
             match net::send(stream, &request.line[self.written_bytes..], SendFlags::NOSIGNAL) {
                 Ok(length) => self.written_bytes += length,
@@ -307,5 +357,17 @@ impl Connection {
         };
         let events = if self.unsent.is_empty() { PollFlags::IN } else { PollFlags::OUT };
         !remaining.is_zero() && rustix::event::poll(&mut [PollFd::new(stream, events)], Some(&timeout)) != Ok(0)
+    }
+
+    /// Reports the buffered events as dropped. It uses a new stream, which even a stalled agent's kernel accepts.
+    fn report_unsent_events(&mut self) {
+        for request in std::mem::take(&mut self.unsent) {
+            count_dropped_events(&mut self.dropped_events, request.event_count, request.event_time);
+        }
+        if self.dropped_events.is_some() {
+            (self.stream, self.inputs, self.written_bytes) = (None, BTreeSet::new(), 0);
+            self.enqueue_drop_report();
+            self.write_or_disconnect();
+        }
     }
 }

@@ -2,34 +2,44 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
 
 use cbb_client::{LostInput, Robot};
 use parking_lot::Mutex;
 
-const MAX_CLOSED_INPUT_COUNT: usize = 1024;
+pub(crate) const MAX_INPUT_COUNT: usize = 1024;
 
-/// When an input ended, and its failure unless it was closed.
-type InputEnd = (Instant, Option<LostInput>);
+#[derive(Default)]
+struct InputStatus {
+    connection_count: usize,
+    /// The monotonic time of the last request of the connections that have ended.
+    end_time: Option<u64>,
+    /// Set if the last connection ended without closing the input.
+    failure: Option<LostInput>,
+}
 
-/// The inputs without a connection, by name.
+/// The inputs that have been opened, by name.
 #[derive(Clone, Default)]
-pub(crate) struct ClosedInputs(Arc<Mutex<HashMap<String, InputEnd>>>);
+pub(crate) struct InputTable(Arc<Mutex<HashMap<String, InputStatus>>>);
 
 /// An input with a connection. Dropping it without [`OpenInput::close`] is a failure.
 pub(crate) struct OpenInput {
     name: String,
     robot: Robot,
-    closed_inputs: ClosedInputs,
+    inputs: InputTable,
+    /// The monotonic time of the last request, which is the last evidence that the relay was running.
+    pub request_time: u64,
     is_closed: bool,
 }
 
-impl ClosedInputs {
-    pub(crate) fn open_input(&self, name: String, robot: &Robot) -> OpenInput {
-        if let Some((end_time, _failure)) = self.0.lock().remove(&name) {
-            robot.report_dropped_events(0, end_time.elapsed());
+impl InputTable {
+    pub(crate) fn open_input(&self, name: String, robot: &Robot, request_time: u64) -> OpenInput {
+        let mut inputs = self.0.lock();
+        let status = inputs.entry(name.clone()).or_default();
+        if let Some(end_time) = status.end_time.take() {
+            robot.report_loss_since(end_time);
         }
-        OpenInput { name, robot: robot.clone(), closed_inputs: self.clone(), is_closed: false }
+        (status.connection_count, status.failure) = (status.connection_count + 1, None);
+        OpenInput { name, robot: robot.clone(), inputs: self.clone(), request_time, is_closed: false }
     }
 }
 
@@ -41,12 +51,23 @@ impl OpenInput {
 
 impl Drop for OpenInput {
     fn drop(&mut self) {
-        let mut inputs = self.closed_inputs.0.lock();
-        // Past the limit, one entry that no input reopens stands for all further failures.
-        let name = if inputs.len() < MAX_CLOSED_INPUT_COUNT { std::mem::take(&mut self.name) } else { "\0".into() };
-        let (_, failure) = inputs.entry(name).or_insert((Instant::now(), None));
+        let mut inputs = self.inputs.0.lock();
         if !self.is_closed {
-            *failure = Some(self.robot.report_lost_input());
+            self.robot.report_loss_since(self.request_time);
+        }
+        let status = inputs.get_mut(&self.name).expect("an input with a connection stays in the table");
+        status.connection_count -= 1;
+        if status.connection_count > 0 {
+            return;
+        }
+        if inputs.len() > MAX_INPUT_COUNT {
+            // Past the limit, one entry that no input reopens stands for all further failures.
+            inputs.remove(&std::mem::replace(&mut self.name, "\0".into()));
+        }
+        let status = inputs.entry(std::mem::take(&mut self.name)).or_default();
+        status.end_time = Some(self.request_time);
+        if !self.is_closed {
+            status.failure = Some(self.robot.report_lost_input());
         }
     }
 }

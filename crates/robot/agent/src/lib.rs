@@ -21,6 +21,7 @@ mod request;
 mod session;
 mod socket;
 mod stdio;
+mod stream;
 #[cfg(feature = "vda5050")]
 pub mod vda5050;
 
@@ -28,3 +29,4 @@ pub use error::AgentError;
 pub use recorder::{DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder};
 pub use socket::SocketServer;
 pub use stdio::{SavedRanges, serve_stdio};
+pub use stream::{InputStream, StreamMonitor};

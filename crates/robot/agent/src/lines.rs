@@ -28,6 +28,11 @@ pub(crate) struct LineSplitter {
 }
 
 impl LineSplitter {
+    /// Whether the next line has begun in earlier input.
+    pub(crate) fn has_partial_line(&self) -> bool {
+        !self.is_line_complete && !trim_line(&self.line).is_empty()
+    }
+
     /// Consumes `input` up to the end of the next line, or all of it if no line ends there.
     pub(crate) fn read_line(&mut self, input: &mut &[u8]) -> Option<Line<'_>> {
         loop {

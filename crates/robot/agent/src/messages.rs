@@ -14,6 +14,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct EventRequest<'a> {
     #[serde(rename = "type")]
     event_type: &'a str,
+    /// These two precede the location, so that a line that is cut off never has it without them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    observed: bool,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    subjects: &'a [Name],
     payload_base64: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     zone: Option<&'a str>,
@@ -21,16 +26,12 @@ pub(crate) struct EventRequest<'a> {
     citations: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pose: Option<PoseRequest>,
-    #[serde(skip_serializing_if = "<[_]>::is_empty")]
-    subjects: &'a [Name],
     #[serde(skip_serializing_if = "Option::is_none")]
     source: Option<&'a str>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     urgent: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     retained: bool,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    observed: bool,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -85,17 +86,22 @@ pub enum Command {
         /// The number of events. 0 with an age is an unknown number.
         event_count: u64,
         /// How long ago the first of them happened.
-        #[serde(default)]
+        #[serde(default, skip_serializing_if = "is_zero")]
         age_ms: u64,
     },
     /// Declares that this connection relays events which also happen while it is closed. If it
-    /// ends without [`Command::CloseInput`], the robot is incomplete until `name` is opened again.
+    /// ends without [`Command::CloseInput`], the robot is incomplete from its last request until
+    /// `name` is open again.
     OpenInput {
         /// Identifies the input across restarts of its process.
         name: String,
     },
-    /// Ends this connection's input. If it is opened again, the span in between is incomplete.
+    /// Ends this connection's inputs. If one is opened again, the span in between is incomplete.
     CloseInput {},
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 /// One line of the agent's output.

@@ -71,9 +71,9 @@ impl Recorder {
             Backend::Embedded { robot, .. } => return Ok(Some(robot.record_with_omissions(&event, omissions)?.token)),
             Backend::Agent(client) => client,
         };
-        let report_loss = || client.report_dropped_events(1, Duration::ZERO);
+        let report_loss = || client.report_dropped_events(1, event.age);
         let event = event.omit_invalid_fields(omissions).or_else(|error| report_loss().and(Err(error.into())))?;
-        let response = client.send_event(&EventRequest::from(&event))?;
+        let response = client.send_event(&EventRequest::from(&event), event.age)?;
         if !omissions.is_empty() {
             report_loss()?;
         }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -28,6 +29,7 @@ pub(crate) struct ParsedRequest {
     pub retained: bool,
     pub observed: bool,
     pub sign_token: bool,
+    pub age: Duration,
     pub has_command: bool,
     pub omissions: Omissions,
     /// The line is not UTF-8, so a replacement character stands for lost bytes.
@@ -48,6 +50,11 @@ impl ParsedRequest {
             (_, Err(_)) => parse_text(&quote_non_finite_numbers(&text)),
             parsed => parsed,
         };
+        if result.is_err() && request.observed == request.subjects.is_empty() {
+            // Only the two fields together assign a location to another machine.
+            let field = if request.observed { "subjects" } else { "observed" };
+            request.omissions.add(field, "it may be in the unreadable part of the line");
+        }
         match result {
             Err(_) if line.contains(&0) => request.omissions.add("line", "UTF-16 is not supported; use UTF-8"),
             result => drop(request.omissions.check("line", result)),
@@ -83,6 +90,7 @@ impl ParsedRequest {
             "urgent" => self.urgent = serde_json::from_str(json)?,
             "retained" => self.retained = serde_json::from_str(json)?,
             "observed" => self.observed = serde_json::from_str(json)?,
+            "age_ms" => self.age = Duration::try_from_secs_f64(serde_json::from_str::<f64>(json)? / 1000.0)?,
             "sign_token" => self.sign_token = serde_json::from_str(json)?,
             _ => {
                 self.has_command |= name == "command";

@@ -1,19 +1,24 @@
 //! Executes the requests of one input stream.
 
+use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_client::{ClientError, Event, Omissions, RecordError, Robot, RobotStatus};
+use cbb_client::{Arrival, ClientError, Event, Omissions, RecordError, Robot, RobotStatus};
 use cbb_format::Citation;
 
-use crate::inputs::{ClosedInputs, OpenInput};
+use crate::inputs::{InputTable, MAX_INPUT_COUNT, OpenInput};
 use crate::lines::{Line, LineSplitter};
 use crate::messages::{Command, Response, append_line};
 use crate::peer::Peer;
 use crate::request::ParsedRequest;
+use crate::stream::InputStream;
 
 /// The size of one read from an input stream.
-pub(crate) const READ_BUFFER_BYTES: usize = 32 << 10;
+const READ_BUFFER_BYTES: usize = 32 << 10;
+/// How long a stopping agent executes the requests that it has received, before it declares them lost.
+pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a burst of input may wait for the spool before its events are refused.
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -21,6 +26,8 @@ const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 enum RequestError {
     #[error("invalid request: expected a JSON object with the field type; {0}")]
     NoType(Omissions),
+    #[error("the connection has too many inputs: limit={MAX_INPUT_COUNT}")]
+    TooManyInputs,
     #[error("invalid command: {0}")]
     Command(#[from] serde_json::Error),
     #[error(transparent)]
@@ -29,26 +36,63 @@ enum RequestError {
     Client(#[from] ClientError),
 }
 
+/// Dropping a session declares the input that it has not executed as lost.
 pub(crate) struct Session {
+    stream: Arc<InputStream>,
+    buffer: Vec<u8>,
     splitter: LineSplitter,
+    /// The arrival of the first byte of the splitter's partial line.
+    line_arrival: Option<Arrival>,
     executor: RequestExecutor,
 }
 
 impl Session {
-    pub(crate) fn new(robot: Robot, peer: Option<Arc<Peer>>, closed_inputs: ClosedInputs) -> Self {
-        let executor = RequestExecutor { robot, peer, closed_inputs, input: None, is_spool_stalled: false };
-        Self { splitter: LineSplitter::default(), executor }
+    pub(crate) fn new(robot: Robot, stream: Arc<InputStream>, peer: Option<Arc<Peer>>, inputs: InputTable) -> Self {
+        let executor = RequestExecutor {
+            robot,
+            peer,
+            inputs,
+            open_inputs: HashMap::new(),
+            is_spool_stalled: false,
+            backlog_time: None,
+        };
+        let buffer = vec![0; READ_BUFFER_BYTES];
+        Self { stream, buffer, splitter: LineSplitter::default(), line_arrival: None, executor }
     }
 
-    /// Executes each line that ends in `input`, and appends the responses to `output`.
-    pub(crate) async fn handle_input(&mut self, mut input: &[u8], output: &mut Vec<u8>) {
-        while let Some(line) = self.splitter.read_line(&mut input) {
-            let result = self.executor.execute_line(line).await;
-            let response = result.unwrap_or_else(|error| Response::Error {
-                overflow: matches!(&error, RequestError::Record(error) if error.is_overflow()),
-                error: error.to_string(),
-            });
-            append_line(output, &response);
+    /// Reads once from the readable stream, executes each line that ends, and appends the responses
+    /// to `output`. Returns whether the stream continues.
+    pub(crate) async fn handle_input(&mut self, output: &mut Vec<u8>) -> io::Result<bool> {
+        let chunk = self.stream.read_chunk(&mut self.buffer);
+        // The last line may lack its line end, also if the stream ends with an error.
+        let line_end = self.line_arrival.map(|arrival| (&b"\n"[..], arrival));
+        if let Some((mut input, arrival)) = chunk.as_ref().ok().copied().flatten().or(line_end) {
+            while let Some(line) = self.splitter.read_line(&mut input) {
+                let result = self.executor.execute_line(line, self.line_arrival.take().unwrap_or(arrival)).await;
+                let response = result.unwrap_or_else(|error| Response::Error {
+                    overflow: matches!(&error, RequestError::Record(error) if error.is_overflow()),
+                    error: error.to_string(),
+                });
+                append_line(output, &response);
+            }
+            self.line_arrival = self.splitter.has_partial_line().then(|| self.line_arrival.unwrap_or(arrival));
+        }
+        self.stream.mark_executed();
+        Ok(chunk?.is_some())
+    }
+
+    /// Declares what a client that ended without reading its responses may have had in its own queue.
+    pub(crate) fn report_client_backlog(&self) {
+        if let Some(time) = self.executor.backlog_time {
+            self.executor.robot.report_loss_since(time);
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        if let Some(time) = self.line_arrival.map(|arrival| arrival.earliest).or(self.stream.find_loss_start()) {
+            self.executor.robot.report_loss_since(time);
         }
     }
 }
@@ -56,29 +100,46 @@ impl Session {
 struct RequestExecutor {
     robot: Robot,
     peer: Option<Arc<Peer>>,
-    closed_inputs: ClosedInputs,
-    input: Option<OpenInput>,
+    inputs: InputTable,
+    open_inputs: HashMap<String, OpenInput>,
     is_spool_stalled: bool,
+    /// The monotonic time of the last event, if that had waited in the client's queue.
+    backlog_time: Option<u64>,
 }
 
 impl RequestExecutor {
-    async fn execute_line(&mut self, line: Line<'_>) -> Result<Response, RequestError> {
+    async fn execute_line(&mut self, line: Line<'_>, arrival: Arrival) -> Result<Response, RequestError> {
         let mut request = ParsedRequest::parse(line.bytes);
         if let Some(truncation) = line.truncation {
             request.omissions.add("line", truncation);
         }
+        for input in self.open_inputs.values_mut() {
+            input.request_time = arrival.earliest;
+        }
         if request.has_command && request.event_type.is_none() {
-            let command = serde_json::from_slice(line.bytes)?;
-            if let Command::OpenInput { .. } | Command::CloseInput {} = command {
-                self.input.take().into_iter().for_each(OpenInput::close);
-            }
-            if let Command::OpenInput { name } = &command {
-                self.input = Some(self.closed_inputs.open_input(name.clone(), &self.robot));
+            let mut command = serde_json::from_slice(line.bytes)?;
+            match &mut command {
+                Command::OpenInput { name } if !self.open_inputs.contains_key(name) => {
+                    if self.open_inputs.len() >= MAX_INPUT_COUNT {
+                        return Err(RequestError::TooManyInputs);
+                    }
+                    let input = self.inputs.open_input(name.clone(), &self.robot, arrival.earliest);
+                    self.open_inputs.insert(name.clone(), input);
+                }
+                Command::CloseInput {} => self.open_inputs.drain().for_each(|(_, input)| input.close()),
+                Command::ReportDroppedEvents { event_count, age_ms } if (*event_count, *age_ms) != (0, 0) => {
+                    let delay_ns = self.robot.get_monotonic_time().saturating_sub(arrival.earliest);
+                    *age_ms = age_ms.saturating_add(delay_ns.div_ceil(1_000_000));
+                }
+                Command::Flush {} => self.backlog_time = None,
+                _ => {}
             }
             return Ok(Response::Status { status: execute_command(&self.robot, command).await?.into() });
         }
+        let event_time = Duration::from_nanos(arrival.earliest).saturating_sub(request.age);
+        self.backlog_time = (!request.age.is_zero()).then_some(event_time.as_nanos() as u64);
         self.wait_for_spool().await;
-        self.record_event(request)
+        self.record_event(request, arrival)
     }
 
     /// Slows input that arrives faster than the flash writes. A stall is waited for only once.
@@ -91,16 +152,12 @@ impl RequestExecutor {
         }
     }
 
-    fn record_event(&self, request: ParsedRequest) -> Result<Response, RequestError> {
+    fn record_event(&self, request: ParsedRequest, arrival: Arrival) -> Result<Response, RequestError> {
         let mut omissions = request.omissions;
-        let Some(event_type) = &request.event_type else {
-            self.robot.report_dropped_events(1, Duration::ZERO);
-            return Err(RequestError::NoType(omissions));
-        };
         let peer_source =
             self.peer.as_ref().map(|peer| peer.format_source(request.source.as_deref(), request.retained));
         let event = Event {
-            event_type,
+            event_type: request.event_type.as_deref().unwrap_or_default(),
             payload: request.payload.as_deref().unwrap_or_default(),
             zone: request.zone.as_deref(),
             citations: &request.citations,
@@ -110,8 +167,13 @@ impl RequestExecutor {
             urgent: request.urgent,
             retained: request.retained,
             observed: request.observed,
+            age: request.age,
         };
-        let receipt = self.robot.record_with_omissions(&event, &mut omissions)?;
+        let receipt = match self.robot.record_received(&event, arrival, &mut omissions) {
+            // The library refuses and counts an event with an empty type.
+            Err(_) if request.event_type.is_none() => return Err(RequestError::NoType(omissions)),
+            result => result?,
+        };
         let token = match request.sign_token {
             true => self.robot.sign_token(&receipt.token).to_string(),
             false => Citation::from(receipt.token).to_string(),

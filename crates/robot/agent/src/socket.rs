@@ -1,78 +1,116 @@
 //! The agent as a service on a Unix socket.
 
 use std::fs::{self, Permissions};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::Shutdown;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cbb_client::Robot;
-use rustix::event::{PollFd, PollFlags, Timespec};
-use tokio::io::AsyncWriteExt;
-use tokio::net::{UnixListener, UnixStream};
+use cbb_platform::{Clock, SystemClock};
+use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::AgentError;
-use crate::inputs::ClosedInputs;
+use crate::inputs::InputTable;
 use crate::messages::{Response, append_line};
 use crate::peer::Peers;
-use crate::session::{READ_BUFFER_BYTES, Session};
+use crate::session::{STOP_TIMEOUT, Session};
+use crate::stream::{InputStream, StreamMonitor, poll_readable};
 
 const MAX_CONNECTION_COUNT: usize = 256;
 /// The agent's user and group may record.
 const SOCKET_MODE: u32 = 0o660;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The interval at which the accept queue is seen to be empty.
+const ACCEPT_INTERVAL: Duration = Duration::from_millis(100);
 /// A request that follows a response within this time is part of a burst. Both ends then poll
 /// instead of sleeping, because a wake-up takes several times as long as the request.
 pub(crate) const BURST_INTERVAL: Duration = Duration::from_micros(250);
 
 /// A bound agent socket. Dropping it removes the socket file.
 pub struct SocketServer {
-    listener: UnixListener,
+    listener: AsyncFd<UnixListener>,
     path: PathBuf,
+    /// Connections that are not accepted yet were made after this monotonic time.
+    empty_time: u64,
 }
 
 impl SocketServer {
     /// Binds `path`, replacing a socket that no process listens on.
     pub fn bind(path: &Path) -> Result<Self, AgentError> {
+        let empty_time = SystemClock.get_monotonic_time();
         let listener = bind_listener(path).map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
-        Ok(Self { listener, path: path.into() })
+        Ok(Self { listener, path: path.into(), empty_time })
     }
 
     /// Serves connections until `stop` completes, then records what they have sent and closes them.
-    pub async fn serve(self, robot: &Robot, stop: impl Future<Output = ()>) {
-        robot.enable_stall_detection();
-        let (mut connections, peers, closed_inputs) = (JoinSet::new(), Peers::default(), ClosedInputs::default());
+    /// `monitor` is the input queue of `robot`. Returns the output of `stop`.
+    pub async fn serve<T>(mut self, robot: &Robot, monitor: &StreamMonitor, stop: impl Future<Output = T>) -> T {
+        let (mut connections, peers, inputs) = (JoinSet::new(), Peers::default(), InputTable::default());
         let (stop_connections, is_stopped) = watch::channel(());
-        let mut stop = std::pin::pin!(stop);
-        loop {
-            let accepted = tokio::select! {
-                accepted = self.listener.accept() => accepted,
-                Some(_) = connections.join_next() => continue,
-                () = &mut stop => break,
-            };
-            match accepted {
-                Ok((stream, _)) if connections.len() < MAX_CONNECTION_COUNT => {
-                    let peer = stream.peer_cred().ok().map(|it| peers.add_peer(it.pid().unwrap_or(0), it.uid()));
-                    let session = Session::new(robot.clone(), peer, closed_inputs.clone());
-                    connections.spawn(serve_connection(stream, session, is_stopped.clone()));
-                }
+        let add_connection = |stream: UnixStream, empty_time, connections: &mut JoinSet<_>| -> io::Result<()> {
+            if connections.len() >= MAX_CONNECTION_COUNT {
+                return Err(refuse_connection(stream));
+            }
+            let input = monitor.add_stream(stream.try_clone()?.into(), empty_time)?;
+            stream.set_nonblocking(true)?;
+            let stream = tokio::net::UnixStream::from_std(stream)?;
+            let peer = stream.peer_cred().ok().map(|it| peers.add_peer(it.pid().unwrap_or(0), it.uid()));
+            let session = Session::new(robot.clone(), input.clone(), peer, inputs.clone());
+            connections.spawn(serve_connection(stream.into_std()?, input, session, is_stopped.clone()));
+            Ok(())
+        };
+        let (mut stop, mut stop_output) = (std::pin::pin!(stop), None);
+        let output = loop {
+            while connections.try_join_next().is_some() {}
+            let time = SystemClock.get_monotonic_time();
+            match self.listener.get_ref().accept() {
                 Ok((stream, _)) => {
-                    robot.report_dropped_events(0, Duration::from_nanos(1));
-                    refuse_connection(stream).await
+                    if let Err(error) = add_connection(stream, self.empty_time, &mut connections) {
+                        tracing::warn!(%error, "cannot serve a connection");
+                        robot.report_loss_since(self.empty_time);
+                    }
                 }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
+                    if let Some(output) = stop_output {
+                        robot.report_loss_since(self.empty_time);
+                        break output;
+                    }
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 }
             }
-        }
+            let is_empty = matches!(poll_readable(self.listener.get_ref(), Some(Duration::ZERO)), Ok(false));
+            if is_empty {
+                self.empty_time = time;
+            }
+            match stop_output {
+                Some(output) if is_empty => break output,
+                Some(_) => continue,
+                None => {}
+            }
+            tokio::select! {
+                biased;
+                output = &mut stop => {
+                    // No client can connect from now on, and those in the accept queue are still served.
+                    let _ = fs::remove_file(std::mem::take(&mut self.path));
+                    stop_output = Some(output);
+                }
+                () = std::future::ready(()), if !is_empty => {}
+                Ok(mut readiness) = self.listener.readable() => readiness.clear_ready(),
+                () = tokio::time::sleep(ACCEPT_INTERVAL) => {}
+            }
+        };
         drop(stop_connections);
         while connections.join_next().await.is_some() {}
+        output
     }
 }
 
@@ -83,80 +121,89 @@ impl Drop for SocketServer {
     }
 }
 
-fn bind_listener(path: &Path) -> io::Result<UnixListener> {
+fn bind_listener(path: &Path) -> io::Result<AsyncFd<UnixListener>> {
     let is_socket = fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket());
     if is_socket
-        && let Err(error) = std::os::unix::net::UnixStream::connect(path)
+        && let Err(error) = UnixStream::connect(path)
         && error.kind() == io::ErrorKind::ConnectionRefused
     {
         fs::remove_file(path)?;
     }
     let listener = UnixListener::bind(path)?;
     fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;
-    Ok(listener)
+    listener.set_nonblocking(true)?;
+    // SAFETY: the listener owns its descriptor, and is neither replaced nor closed while it is registered.
+    Ok(unsafe { AsyncFd::register(listener) }?)
 }
 
-async fn refuse_connection(mut stream: UnixStream) {
+/// Sends the client the error that it returns.
+fn refuse_connection(mut stream: UnixStream) -> io::Error {
     let error = format!("the agent has too many connections: limit={MAX_CONNECTION_COUNT}");
     let mut line = Vec::new();
-    append_line(&mut line, &Response::Error { error, overflow: false });
+    append_line(&mut line, &Response::Error { error: error.clone(), overflow: false });
     // The line fits the empty socket buffer, and a client that is gone needs no answer.
-    let _ = stream.write_all(&line).await;
+    let _ = stream.write_all(&line);
+    io::Error::other(error)
 }
 
 /// Serves `stream` on a thread of its own, so that a request never waits for the upload's work.
-async fn serve_connection(stream: UnixStream, session: Session, mut is_stopped: watch::Receiver<()>) -> io::Result<()> {
-    let stream = Arc::new(stream.into_std()?);
+async fn serve_connection(
+    stream: UnixStream,
+    input: Arc<InputStream>,
+    session: Session,
+    mut is_stopped: watch::Receiver<()>,
+) -> io::Result<()> {
     stream.set_nonblocking(false)?;
-    let (thread_stream, mut is_thread_stopped) = (stream.clone(), is_stopped.clone());
+    let stream = Arc::new(stream);
+    let (thread_stream, (abort, aborted)) = (stream.clone(), tokio::sync::oneshot::channel::<()>());
     let mut thread = tokio::task::spawn_blocking(move || {
         Handle::current().block_on(async {
-            // A stop interrupts only a request that waits for the disk.
+            // An abort interrupts only a request that waits for the disk.
             tokio::select! {
                 biased;
-                result = serve_requests(&thread_stream, session) => result,
-                _ = is_thread_stopped.changed() => Ok(()),
+                result = serve_requests(&thread_stream, &input, session) => result,
+                _ = aborted => Ok(()),
             }
         })
     });
     tokio::select! {
-        result = &mut thread => result?,
-        _ = is_stopped.changed() => {
-            stream.shutdown(Shutdown::Both)?;
-            thread.await?
-        }
+        result = &mut thread => return result?,
+        _ = is_stopped.changed() => stream.shutdown(Shutdown::Read)?,
     }
+    if let Ok(result) = tokio::time::timeout(STOP_TIMEOUT, &mut thread).await {
+        return result?;
+    }
+    drop(abort);
+    stream.shutdown(Shutdown::Both)?;
+    thread.await?
 }
 
 /// Returns how long it waited. A thread that waits in `read` instead would also wake whenever the
 /// client reads a response.
-fn wait_for_request(stream: &std::os::unix::net::UnixStream, is_in_burst: bool) -> io::Result<Duration> {
-    let poll_stream = |timeout: Option<Timespec>| {
-        rustix::io::retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(stream, PollFlags::IN)], timeout.as_ref()))
-    };
+fn wait_for_request(input: &InputStream, is_in_burst: bool) -> io::Result<Duration> {
     let start = Instant::now();
-    while poll_stream((is_in_burst && start.elapsed() < BURST_INTERVAL).then(Timespec::default))? == 0 {
+    while !input.wait_until_readable((is_in_burst && start.elapsed() < BURST_INTERVAL).then_some(Duration::ZERO))? {
         std::thread::yield_now();
     }
     Ok(start.elapsed())
 }
 
-/// Blocks its thread on `stream`.
-async fn serve_requests(mut stream: &std::os::unix::net::UnixStream, mut session: Session) -> io::Result<()> {
-    let mut buffer = vec![0; READ_BUFFER_BYTES];
+/// Blocks its thread on `stream`, whose reading end is `input`.
+async fn serve_requests(mut stream: &UnixStream, input: &InputStream, mut session: Session) -> io::Result<()> {
     let mut lines = Vec::new();
     let mut is_client_reading = true;
     let mut is_in_burst = false;
     loop {
-        is_in_burst = wait_for_request(stream, is_in_burst)? < BURST_INTERVAL;
-        let length = stream.read(&mut buffer)?;
-        let input = if length == 0 { b"\n" } else { &buffer[..length] };
-        session.handle_input(input, &mut lines).await;
+        is_in_burst = wait_for_request(input, is_in_burst)? < BURST_INTERVAL;
+        let is_open = session.handle_input(&mut lines).await;
         // The requests of a client that has exited are still recorded.
-        is_client_reading = is_client_reading && stream.write_all(&lines).is_ok();
+        is_client_reading = is_client_reading && is_open.is_ok() && stream.write_all(&lines).is_ok();
         lines.clear();
-        if length == 0 {
-            return Ok(());
+        if !matches!(is_open, Ok(true)) {
+            if !is_client_reading {
+                session.report_client_backlog();
+            }
+            return is_open.map(drop);
         }
     }
 }

@@ -1,17 +1,22 @@
 //! The agent on a pair of streams.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_client::{Lane, Observer, Robot};
 use cbb_format::{ChainId, ChainRange};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::Notify;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, watch};
 
 use crate::AgentError;
 use crate::messages::{Response, append_line};
-use crate::session::{READ_BUFFER_BYTES, Session};
+use crate::session::{STOP_TIMEOUT, Session};
+use crate::stream::InputStream;
+
+/// The longest that a thread waits for input at once, and so outlasts the session.
+const POLL_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Collects the acknowledged ranges of one chain until they are printed.
 pub struct SavedRanges {
@@ -55,17 +60,34 @@ impl Observer for SavedRanges {
 pub async fn serve_stdio(
     robot: &Robot,
     saved_ranges: &SavedRanges,
-    input: impl AsyncRead + Unpin,
+    input: Arc<InputStream>,
     mut output: impl AsyncWrite + Unpin,
     stop: impl Future<Output = ()>,
     drain_timeout: Duration,
 ) -> Result<bool, AgentError> {
+    let ((is_served, mut served), should_stop) = (watch::channel(false), Notify::new());
+    let mut stream_result = Err(io::Error::other(format!("requests were unanswered after timeout={STOP_TIMEOUT:?}")));
     // The chain is closed even if a stream fails: the recorded events must not be lost with it.
-    let mut stream_result = tokio::select! {
-        result = serve_requests(robot, saved_ranges, input, &mut output) => result,
-        () = stop => Ok(()),
+    let serve = async {
+        stream_result = serve_requests(robot, saved_ranges, input, &mut output, &should_stop).await;
+        is_served.send_replace(true);
+        std::future::pending().await
     };
-    let mut shutdown = std::pin::pin!(robot.shutdown(drain_timeout));
+    let prepare_shutdown = async {
+        tokio::select! {
+            () = stop => {}
+            _ = served.changed() => {}
+        }
+        let deadline = robot.prepare_shutdown(drain_timeout).await;
+        should_stop.notify_one();
+        let _ = tokio::time::timeout(STOP_TIMEOUT, served.wait_for(|is_served| *is_served)).await;
+        deadline
+    };
+    let deadline = tokio::select! {
+        deadline = serve => deadline,
+        deadline = prepare_shutdown => deadline,
+    };
+    let mut shutdown = std::pin::pin!(robot.finish_shutdown(deadline));
     let mut lines = Vec::new();
     loop {
         let shutdown_result = tokio::select! {
@@ -86,25 +108,37 @@ pub async fn serve_stdio(
 async fn serve_requests(
     robot: &Robot,
     saved_ranges: &SavedRanges,
-    mut input: impl AsyncRead + Unpin,
+    input: Arc<InputStream>,
     output: &mut (impl AsyncWrite + Unpin),
+    should_stop: &Notify,
 ) -> io::Result<()> {
-    let mut session = Session::new(robot.clone(), None, Default::default());
-    let mut buffer = vec![0; READ_BUFFER_BYTES];
-    let mut lines = Vec::new();
-    loop {
-        tokio::select! {
-            length = input.read(&mut buffer) => match length? {
-                0 => break,
-                length => session.handle_input(&buffer[..length], &mut lines).await,
-            },
-            () = saved_ranges.changed.notified() => saved_ranges.drain_into(&mut lines),
+    let mut session = Session::new(robot.clone(), input.clone(), None, Default::default());
+    let (mut lines, mut poll_task, mut stop_time) = (Vec::new(), None, None);
+    // After a stop, the requests that had arrived by then are still executed.
+    while stop_time.is_none_or(|time| input.has_unread_input_before(time)) {
+        if input.wait_until_readable(Some(Duration::ZERO))? {
+            let is_open = session.handle_input(&mut lines).await;
+            saved_ranges.drain_into(&mut lines);
+            write_lines(output, &mut lines).await?;
+            if !is_open? {
+                break;
+            }
         }
-        write_lines(output, &mut lines).await?;
+        let readiness = poll_task.get_or_insert_with(|| {
+            let input = input.clone();
+            tokio::task::spawn_blocking(move || input.wait_until_readable(Some(POLL_TIMEOUT)))
+        });
+        tokio::select! {
+            biased;
+            () = should_stop.notified() => stop_time = Some(robot.get_monotonic_time()),
+            () = saved_ranges.changed.notified() => {
+                saved_ranges.drain_into(&mut lines);
+                write_lines(output, &mut lines).await?;
+            }
+            _ = readiness => poll_task = None,
+        }
     }
-    // The last line may lack its line end.
-    session.handle_input(b"\n", &mut lines).await;
-    write_lines(output, &mut lines).await
+    Ok(())
 }
 
 async fn write_lines(output: &mut (impl AsyncWrite + Unpin), lines: &mut Vec<u8>) -> io::Result<()> {

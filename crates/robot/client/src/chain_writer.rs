@@ -1,12 +1,14 @@
 //! Appends entries to a chain and decides where it is sealed. No I/O, signing or compression.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_format::limits::MAX_SEGMENT_SEALS;
+use cbb_format::limits::{MAX_NAME_BYTES, MAX_SEGMENT_SEALS};
 use cbb_format::system::{Anchor, Genesis, SystemEvent};
 use cbb_format::{
-    BoundingBox, ChainId, ChainRange, Compression, Entry, Hash, Header, SALT_RUN_LENGTH, SaltSeed, SealBody,
+    BoundingBox, ChainId, ChainRange, Compression, Entry, Hash, Header, Name, SALT_RUN_LENGTH, SaltSeed, SealBody,
     SegmentBuilder, SequenceRange, SigningKey, Token,
 };
 use cbb_platform::{Clock, Platform};
@@ -14,7 +16,7 @@ use cbb_platform::{Clock, Platform};
 use crate::clock_file::ClockFile;
 use crate::spool::{ChainState, EncodedSegment, SEGMENT_TARGET_BYTES, SegmentDescriptor};
 use crate::time_bounds::TimeBounds;
-use crate::{Event, InputState, Omissions, Receipt, RecordError};
+use crate::{Arrival, Event, InputQueue, InputState, MAX_EVENT_DELAY, Omissions, Receipt, RecordError};
 
 /// A boot that connects has its own anchor within this time.
 const INHERITED_ANCHOR_DELAY_NS: u64 = 2_000_000_000;
@@ -25,6 +27,9 @@ const WRITE_BUFFER_RESERVE_BYTES: u64 = 2 << 20;
 const MAX_SPOOL_RESERVE_BYTES: u64 = 64 << 20;
 /// A builder's buffers are freed instead of reused if they exceed what doubling explains by this much.
 const MAX_UNUSED_BUILDER_BYTES: usize = 64 << 10;
+
+/// The number of observed vehicles whose zones are remembered.
+const MAX_VEHICLE_COUNT: usize = 16_384;
 
 /// Entries up to a seal, ready to be signed and compressed.
 pub(crate) struct ClosedSegment {
@@ -54,6 +59,11 @@ pub(crate) fn recycle_builder(mut builder: SegmentBuilder, resident_bytes: usize
     builder.reset(ChainId::ZERO, 0, Hash::ZERO);
     builder.prefault_buffers(resident_bytes);
     builder
+}
+
+/// Whether an event of the monotonic time `event_time` is misdated by an entry of `entry_time`.
+fn is_late(event_time: u64, entry_time: u64) -> bool {
+    entry_time.saturating_sub(event_time) > MAX_EVENT_DELAY.as_nanos() as u64
 }
 
 /// The events refused since the last entry.
@@ -94,6 +104,8 @@ pub(crate) struct ChainWriter {
     spool_limit_bytes: u64,
     refusals: Option<Refusals>,
     refused_event_count: u64,
+    /// The zone that a refused event named, or the empty name after a loss of events that can have named any.
+    pending_zone: Option<Name>,
     /// `None` if the events originate on the robot.
     input_state: Option<InputState>,
     lost_input_count: usize,
@@ -105,8 +117,15 @@ pub(crate) struct ChainWriter {
     inherited_anchor: Option<(Anchor, u64)>,
     /// An earlier boot with this boot's monotonic clock, which the next anchor will name.
     unstated_first_boot: Option<u32>,
-    /// A longer time without an entry is a stall, in which events may have been lost or delayed.
-    stall_threshold_ns: Option<u64>,
+    input_queue: Option<Arc<dyn InputQueue>>,
+    /// The monotonic time at which this boot began.
+    start_time: u64,
+    /// The monotonic time of the entries that are being appended, if it is not the present.
+    entry_time: Option<u64>,
+    /// The monotonic times that the latest adjacent overflow entries make incomplete.
+    declared_times: Option<RangeInclusive<u64>>,
+    /// The zones that `observed` events of this boot named for their first subjects.
+    vehicle_zones: BTreeMap<Name, Name>,
     is_shut_down: bool,
 }
 
@@ -135,13 +154,18 @@ impl ChainWriter {
             spool_limit_bytes,
             refusals: None,
             refused_event_count: 0,
+            pending_zone: None,
             input_state: None,
             lost_input_count: 0,
             anchor_sequence: None,
             deferred_anchor: None,
             inherited_anchor: None,
             unstated_first_boot: None,
-            stall_threshold_ns: None,
+            input_queue: None,
+            start_time: platform.clock.get_monotonic_time(),
+            entry_time: None,
+            declared_times: None,
+            vehicle_zones: BTreeMap::new(),
             is_shut_down: false,
         }
     }
@@ -154,8 +178,14 @@ impl ChainWriter {
         writer
     }
 
-    /// Continues the chain of `state` in a new boot, after sealing its unsealed tail.
-    pub fn start_boot(platform: &Platform, key: SigningKey, state: &ChainState, spool_limit_bytes: u64) -> Self {
+    /// Continues the chain of `state` after sealing its unsealed tail, in a boot that began at `start_time`.
+    pub fn start_boot(
+        platform: &Platform,
+        key: SigningKey,
+        state: &ChainState,
+        spool_limit_bytes: u64,
+        start_time: u64,
+    ) -> Self {
         let last_sealed_sequence = state.last_seal.sequence;
         let mut writer = Self::new(platform, key, state.last_seal.clone(), spool_limit_bytes);
         (writer.next_sequence, writer.durable_count) = (last_sealed_sequence + 1, last_sealed_sequence + 1);
@@ -168,36 +198,119 @@ impl ChainWriter {
             }
         }
         writer.close_segment();
-        writer.time_bounds = TimeBounds::new(last_hlc, platform.clock.get_monotonic_time());
-        writer.boot = writer.head.boot + 1;
+        writer.time_bounds = TimeBounds::new(last_hlc, start_time);
+        // A skipped number makes the span of that boot an unclean restart.
+        writer.boot = writer.head.boot + 1 + u32::from(state.has_unwritten_boot);
+        writer.pending_zone = state.is_zone_observed.then(Name::default);
+        (writer.start_time, writer.entry_time) = (start_time, Some(start_time));
         writer.boot_sequence = writer.next_sequence;
         writer.append_system_event(&SystemEvent::Boot { last_sealed_sequence });
+        writer.entry_time = None;
         writer
     }
 
     /// Records the valid part of `event`, and counts it as refused if that is not all of it.
-    /// The spool's files take `spool_bytes`.
+    /// Without an `arrival`, it arrives now. The spool's files take `spool_bytes`.
     pub fn record_event(
         &mut self,
         event: &Event<'_>,
+        arrival: Option<Arrival>,
         omissions: &mut Omissions,
         spool_bytes: u64,
     ) -> Result<Receipt, RecordError> {
-        let event = &event.omit_invalid_fields(omissions).inspect_err(|_| self.count_refusals(1, 0))?;
+        let now = self.clock.get_monotonic_time();
+        let age_ns = event.age.as_nanos().try_into().unwrap_or(u64::MAX);
+        let arrival_times =
+            arrival.map_or([now; 2], |it| [it.earliest, it.latest].map(|time| time.max(self.start_time)));
+        let [earliest, latest] = arrival_times.map(|time| time.min(now).saturating_sub(age_ns));
+        // The uncertainty of an arrival that was seen in time needs no `cbb.loss` entry.
+        let loss_age_ns = now - if is_late(earliest, latest) { earliest } else { latest };
+        let event = &event.omit_invalid_fields(omissions).inspect_err(|_| self.refuse_event(event, loss_age_ns))?;
         if let Err(error) = self.check_space(event.estimate_stored_bytes(), event.urgent, spool_bytes) {
-            self.count_refusals(1, 0);
+            self.refuse_event(event, loss_age_ns);
             return Err(error);
         }
+        let get_entry_time = |writer: &Self| {
+            latest.max(writer.head.monotonic_time).max(writer.refusals.map_or(0, |it| it.last_monotonic_time))
+        };
+        if is_late(earliest, get_entry_time(self)) && !self.is_declared(earliest, latest) {
+            self.add_refusals(0, now.saturating_sub(earliest));
+        }
+        self.entry_time = Some(get_entry_time(self));
         self.append_deferred_entries();
-        let token = self.append_event(event);
+        let token = self.append_located_event(event);
+        self.entry_time = None;
         if event.urgent {
             self.has_urgent_event = true;
             self.seal_head();
         }
         if !omissions.is_empty() {
-            self.count_refusals(1, 0);
+            self.add_refusals(1, if age_ns > 0 { loss_age_ns } else { 0 });
         }
         Ok(Receipt { sequence: token.sequence, token, is_partial: !omissions.is_empty() })
+    }
+
+    /// Appends `event`. The zone of an observed vehicle stays in force for that vehicle only.
+    fn append_located_event(&mut self, event: &Event<'_>) -> Token {
+        let vehicle_zone = event.get_vehicle().and_then(|vehicle| self.update_vehicle_zone(vehicle, event.zone));
+        let Some(vehicle_zone) = vehicle_zone else {
+            return self.append_event(event);
+        };
+        let own_zone = self.pending_zone.take().unwrap_or_else(|| self.head.zone.clone());
+        let token = self.append_event(&Event { zone: Some(&vehicle_zone), ..*event });
+        let has_left_zone = !own_zone.is_empty() && own_zone != vehicle_zone;
+        self.pending_zone = Some(own_zone);
+        if has_left_zone {
+            // Seals state the zone of the last entry as the robot's.
+            self.append_system_event(&SystemEvent::Heartbeat);
+        }
+        token
+    }
+
+    /// Returns the zone of `vehicle` after an event that names `zone`, if any event has named one.
+    fn update_vehicle_zone(&mut self, vehicle: &Name, zone: Option<&str>) -> Option<Name> {
+        let is_full = self.vehicle_zones.len() >= MAX_VEHICLE_COUNT;
+        if is_full && !self.vehicle_zones.contains_key(vehicle) {
+            return Some(zone.unwrap_or_default().into());
+        }
+        self.vehicle_zones.extend(zone.map(|zone| (vehicle.clone(), zone.into())));
+        self.vehicle_zones.get(vehicle).cloned()
+    }
+
+    /// Whether overflow entries already make the monotonic times from `earliest` to `latest` incomplete.
+    fn is_declared(&self, earliest: u64, latest: u64) -> bool {
+        self.declared_times.as_ref().is_some_and(|times| times.contains(&earliest) && times.contains(&latest))
+    }
+
+    /// Declares the span that the chain covers although some of its input is still unread.
+    pub fn check_unread_input(&mut self) {
+        if let Some(time) = self.input_queue.as_ref().and_then(|queue| queue.find_oldest_unread_time())
+            && let time = time.max(self.start_time)
+            && is_late(time, self.head.monotonic_time)
+            && !self.is_declared(time, self.head.monotonic_time)
+        {
+            self.add_refusals(0, self.clock.get_monotonic_time().saturating_sub(time));
+        }
+    }
+
+    /// Whether a loss that began before the head has no entry yet. After a crash, only the span from
+    /// the head on would be incomplete.
+    pub fn has_unrecorded_loss(&self) -> bool {
+        !self.is_shut_down && self.refusals.is_some_and(|it| it.first_monotonic_time < self.head.monotonic_time)
+    }
+
+    /// Records such a loss without waiting for the next event. It may use a part of the reserve that events cannot.
+    pub fn record_loss(&mut self, spool_bytes: u64) -> Result<(), RecordError> {
+        if self.has_unrecorded_loss() {
+            let used_bytes = spool_bytes.saturating_sub(self.get_reserve_bytes() / 8);
+            self.check_space(0, true, used_bytes)?;
+            self.append_deferred_entries();
+        }
+        Ok(())
+    }
+
+    fn has_waiting_input(&self) -> bool {
+        self.input_queue.as_ref().is_some_and(|queue| !queue.is_empty())
     }
 
     /// Records a heartbeat, anchor or key entry. A full spool refuses these without counting them.
@@ -208,9 +321,9 @@ impl ChainWriter {
         Ok(())
     }
 
-    /// Records a heartbeat, unless a lack of events can also mean that their source has failed.
+    /// Records a heartbeat, unless a lack of events can also mean that their source has failed, or that they wait.
     pub fn record_idle_heartbeat(&mut self, spool_bytes: u64) {
-        if self.input_state != Some(InputState::Connected) {
+        if self.input_state != Some(InputState::Connected) && !self.has_waiting_input() {
             // A full spool refuses heartbeats, and the overflow entry will account for that span.
             let _ = self.record_system_event(&SystemEvent::Heartbeat, spool_bytes);
         }
@@ -223,6 +336,11 @@ impl ChainWriter {
             return Ok(());
         }
         self.check_space(Event::default().estimate_stored_bytes(), false, spool_bytes)?;
+        if self.has_waiting_input() {
+            // A newer anchor could stay ahead of the events for as long as they lag.
+            self.deferred_anchor.get_or_insert(anchor);
+            return Ok(());
+        }
         self.append_deferred_entries();
         self.append_anchor(anchor);
         Ok(())
@@ -279,8 +397,26 @@ impl ChainWriter {
     }
 
     /// Counts `count` events, the first of them `age_ns` ago, for the next `cbb.overflow` entry.
-    /// A `count` of 0 with an age is an unknown number.
+    /// A `count` of 0 with an age is an unknown number. Any of them can have named another zone.
     pub fn count_refusals(&mut self, count: u64, age_ns: u64) {
+        if (count, age_ns) != (0, 0) {
+            self.pending_zone = Some(Name::default());
+        }
+        self.add_refusals(count, age_ns);
+    }
+
+    /// Counts `event` as refused. The robot is still in the zone that it names.
+    fn refuse_event(&mut self, event: &Event<'_>, age_ns: u64) {
+        let zone = event.zone.map(|zone| if zone.len() <= MAX_NAME_BYTES { zone } else { "" });
+        if let Some(vehicle) = event.get_vehicle() {
+            self.update_vehicle_zone(vehicle, zone);
+        } else if let Some(zone) = zone {
+            self.pending_zone = Some(zone.into());
+        }
+        self.add_refusals(1, age_ns);
+    }
+
+    fn add_refusals(&mut self, count: u64, age_ns: u64) {
         if self.is_shut_down || (count, age_ns) == (0, 0) {
             return;
         }
@@ -301,8 +437,8 @@ impl ChainWriter {
         self.spool_limit_bytes
     }
 
-    pub fn set_stall_threshold(&mut self, threshold: std::time::Duration) {
-        self.stall_threshold_ns = Some(threshold.as_nanos() as u64);
+    pub fn set_input_queue(&mut self, input_queue: Arc<dyn InputQueue>) {
+        self.input_queue = Some(input_queue);
     }
 
     pub fn set_input_state(&mut self, input_state: InputState) {
@@ -349,14 +485,14 @@ impl ChainWriter {
 
     /// Appends the overflow and anchor entries that must precede the next entry.
     fn append_deferred_entries(&mut self) {
-        let get_silence_ns = || self.clock.get_monotonic_time().saturating_sub(self.head.monotonic_time);
-        let has_stalled = self.stall_threshold_ns.is_some_and(|threshold_ns| get_silence_ns() > threshold_ns);
-        if has_stalled || self.lost_input_count > 0 || self.input_state == Some(InputState::Lost) {
+        if self.lost_input_count > 0 || self.input_state == Some(InputState::Lost) {
             let (first_monotonic_time, last_monotonic_time) =
-                (self.head.monotonic_time, self.clock.get_monotonic_time());
+                (self.head.monotonic_time, self.entry_time.unwrap_or_else(|| self.clock.get_monotonic_time()));
             self.refusals.get_or_insert(Refusals { count: 0, first_monotonic_time, last_monotonic_time });
         }
         if let Some(Refusals { count, first_monotonic_time, last_monotonic_time }) = self.refusals.take() {
+            let start = first_monotonic_time.min(self.head.monotonic_time);
+            let adjacent_times = self.declared_times.take().filter(|times| times.contains(&start));
             if first_monotonic_time < self.head.monotonic_time {
                 let max_age_ns = self.clock.get_monotonic_time().saturating_sub(first_monotonic_time);
                 self.append_system_event(&SystemEvent::Loss { first_monotonic_time, max_age_ns });
@@ -366,6 +502,7 @@ impl ChainWriter {
                 first_monotonic_time,
                 last_monotonic_time,
             });
+            self.declared_times = Some(adjacent_times.map_or(start, |times| *times.start())..=self.head.monotonic_time);
         }
         let is_due = |(_, due_time): &mut (Anchor, u64)| self.is_shut_down || self.head.monotonic_time >= *due_time;
         if let Some((anchor, _)) = self.inherited_anchor.take_if(is_due) {
@@ -373,7 +510,8 @@ impl ChainWriter {
             self.append_anchor(anchor);
             self.unstated_first_boot = first_boot;
         }
-        if let Some(anchor) = self.deferred_anchor.take() {
+        let is_due = |anchor: &mut Anchor| self.entry_time.is_none_or(|time| time >= anchor.reply_monotonic_time);
+        if let Some(anchor) = self.deferred_anchor.take_if(is_due) {
             self.append_anchor(anchor);
         }
     }
@@ -385,7 +523,8 @@ impl ChainWriter {
 
     fn append_event(&mut self, event: &Event<'_>) -> Token {
         let sequence = self.next_sequence;
-        let mut monotonic_time = self.clock.get_monotonic_time();
+        let now = self.clock.get_monotonic_time();
+        let mut monotonic_time = self.entry_time.unwrap_or(now);
         if self.boot == self.head.boot {
             monotonic_time = monotonic_time.max(self.head.monotonic_time);
         }
@@ -393,7 +532,7 @@ impl ChainWriter {
             sequence,
             boot: self.boot,
             monotonic_time,
-            wall_time: self.clock.get_wall_time(),
+            wall_time: self.clock.get_wall_time().saturating_sub_unsigned(now.saturating_sub(monotonic_time)),
             hlc: self.time_bounds.advance_hlc(monotonic_time, event.citations),
             durable_count: self.durable_count,
             ..Header::default()
@@ -401,7 +540,7 @@ impl ChainWriter {
         if self.salt_seed.0 != sequence / SALT_RUN_LENGTH {
             self.salt_seed = (sequence / SALT_RUN_LENGTH, SaltSeed::derive(&self.boot_secret, sequence));
         }
-        let current_zone = self.head.zone.clone();
+        let current_zone = self.pending_zone.take().unwrap_or_else(|| self.head.zone.clone());
         let entry = event.to_entry(header, &current_zone, self.salt_seed.1);
         let hash = entry.compute_hash(&self.head.hash);
         if sequence == 0 {

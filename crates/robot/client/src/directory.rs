@@ -36,6 +36,12 @@ fn get_signing_key_file_name(key_id: KeyId) -> String {
     format!("signing-{key_id}.key")
 }
 
+fn parse_key(text: &[u8]) -> Option<SigningKey> {
+    let mut seed = [0; 32];
+    hex::decode_to_slice(text.trim_ascii(), &mut seed).ok()?;
+    Some(SigningKey::from_seed(seed))
+}
+
 impl RobotDirectory {
     /// Refers to the directory at `path`, which need not exist.
     pub fn new(platform: &Platform, path: &Path) -> Self {
@@ -73,8 +79,13 @@ impl RobotDirectory {
         Ok(key)
     }
 
+    /// Returns `None` if the key's file is missing or damaged.
     pub(crate) fn read_signing_key(&self, key_id: KeyId) -> Result<Option<SigningKey>, ClientError> {
-        let key = self.read_key(&get_signing_key_file_name(key_id))?;
+        let path = self.path.join(get_signing_key_file_name(key_id));
+        let key = match self.file_system.salvage_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => parse_key(&result.map_err(ClientError::from_io(&path))?.0),
+        };
         Ok(key.filter(|key| key.get_key_id() == key_id))
     }
 
@@ -162,10 +173,7 @@ impl RobotDirectory {
         let Some(text) = self.read_file(name)? else {
             return Ok(None);
         };
-        let mut seed = [0; 32];
-        hex::decode_to_slice(text.trim_ascii(), &mut seed)
-            .map_err(|_| self.create_invalid_file_error(name, "expected 64 hex digits"))?;
-        Ok(Some(SigningKey::from_seed(seed)))
+        parse_key(&text).map(Some).ok_or_else(|| self.create_invalid_file_error(name, "expected 64 hex digits"))
     }
 
     fn write_key(&self, name: &str, key: &SigningKey) -> Result<(), ClientError> {

@@ -13,6 +13,7 @@ pub struct Event<'a> {
     pub event_type: &'a str,
     pub payload: &'a [u8],
     /// The zone from this event on. `None` keeps the current zone, and an empty name leaves it.
+    /// Like the pose, it is that of the first subject if the event is `observed` and has one.
     pub zone: Option<&'a str>,
     /// The tokens of the events that this one reacts to.
     pub citations: &'a [Citation],
@@ -27,6 +28,8 @@ pub struct Event<'a> {
     pub retained: bool,
     /// The event reports what another party said or did.
     pub observed: bool,
+    /// How long before this call the event happened.
+    pub age: std::time::Duration,
 }
 
 /// Identifies a recorded event. `token.hash` is its hash.
@@ -40,19 +43,28 @@ pub struct Receipt {
 
 /// The invalid fields that were omitted from an event, each with its cause.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Omissions(Vec<String>);
+pub struct Omissions {
+    causes: Vec<String>,
+    lacks_first_subject: bool,
+    lacks_observed_flag: bool,
+}
 
 impl Omissions {
     const MAX_LISTED_COUNT: usize = 8;
     const MAX_CAUSE_BYTES: usize = 512;
 
-    /// Lists `field` as omitted.
+    /// Lists `field` as omitted. An element of a list is named like `subjects[0]`.
     #[cold]
     pub fn add(&mut self, field: impl Display, cause: impl Display) {
-        if self.0.len() < Self::MAX_LISTED_COUNT {
+        match field.to_string().as_str() {
+            "subjects" | "subjects[0]" => self.lacks_first_subject = true,
+            "observed" => self.lacks_observed_flag = true,
+            _ => {}
+        }
+        if self.causes.len() < Self::MAX_LISTED_COUNT {
             let mut text = format!("{field}: {cause}");
             text.truncate(text.floor_char_boundary(Self::MAX_CAUSE_BYTES));
-            self.0.push(text);
+            self.causes.push(text);
         }
     }
 
@@ -70,13 +82,13 @@ impl Omissions {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.causes.is_empty()
     }
 }
 
 impl Display for Omissions {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0.join("; "))
+        formatter.write_str(&self.causes.join("; "))
     }
 }
 
@@ -100,8 +112,27 @@ impl<'a> Event<'a> {
         Ok(self.to_entry(Header::default(), "", SaltSeed([0; 16])).validate()?)
     }
 
-    /// Returns the event without what exceeds a limit. Fails if its type is invalid.
-    pub fn omit_invalid_fields(mut self, omissions: &mut Omissions) -> Result<Self, RecordError> {
+    /// Returns the vehicle that the event's zone and pose locate, unless that is the robot itself.
+    pub(crate) fn get_vehicle(&self) -> Option<&'a Name> {
+        self.subjects.first().filter(|_| self.observed)
+    }
+
+    /// Returns the event without what exceeds a limit, and without a location that `omissions` could
+    /// assign to the wrong machine. Fails if its type is invalid.
+    pub fn omit_invalid_fields(self, omissions: &mut Omissions) -> Result<Self, RecordError> {
+        let mut event = self.omit_oversized_fields(omissions)?;
+        let is_vehicle_unknown = match omissions.lacks_observed_flag {
+            true => omissions.lacks_first_subject || !event.subjects.is_empty(),
+            false => omissions.lacks_first_subject && event.observed,
+        };
+        if is_vehicle_unknown && (event.zone.is_some() || event.pose.is_some()) {
+            omissions.add("zone and pose", "the machine that they locate is unknown");
+            (event.zone, event.pose) = (None, None);
+        }
+        Ok(event)
+    }
+
+    fn omit_oversized_fields(mut self, omissions: &mut Omissions) -> Result<Self, RecordError> {
         if self.validate().is_ok() {
             return Ok(self);
         }
@@ -118,11 +149,13 @@ impl<'a> Event<'a> {
         if omissions.check_limit("citations", self.citations.len(), MAX_CITATIONS) {
             self.citations = &self.citations[..MAX_CITATIONS];
         }
-        if omissions.check_limit("subjects", self.subjects.len(), MAX_SUBJECTS) {
+        if omissions.check_limit("further subjects", self.subjects.len(), MAX_SUBJECTS) {
             self.subjects = &self.subjects[..MAX_SUBJECTS];
         }
-        let is_too_long = |name: &Name| omissions.check_limit("subject", name.len(), MAX_NAME_BYTES);
-        self.subjects = self.subjects.split(is_too_long).next().unwrap_or_default();
+        if let Some(index) = self.subjects.iter().position(|name| name.len() > MAX_NAME_BYTES) {
+            omissions.check_limit(&format!("subjects[{index}]"), self.subjects[index].len(), MAX_NAME_BYTES);
+            self.subjects = &self.subjects[..index];
+        }
         self.validate().map(|()| self)
     }
 

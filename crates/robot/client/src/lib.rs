@@ -14,6 +14,7 @@
 //! # Ok(()) }
 //! ```
 
+mod arrival;
 mod chain_writer;
 mod clock_file;
 mod config;
@@ -31,6 +32,7 @@ mod time_bounds;
 mod uplink;
 mod writer;
 
+pub use arrival::{Arrival, InputQueue, MAX_EVENT_DELAY};
 pub use cbb_protocol::robot::{Lane, NodeContact};
 pub use config::{RobotConfig, RobotOptions};
 pub use directory::RobotDirectory;

@@ -11,7 +11,9 @@ use cbb_platform::Platform;
 use crate::chain_writer::ChainWriter;
 use crate::clock_file::ClockFile;
 use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory, SpoolIndex, SpoolWriter};
-use crate::{ClientError, Event, Observer, Omissions, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions};
+use crate::{
+    ClientError, Event, InputQueue, Observer, Omissions, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions,
+};
 
 /// An open robot directory without tasks, timers or sockets.
 ///
@@ -51,6 +53,7 @@ impl OfflineRobot {
         config.options.validate().map_err(|reason| ClientError::from_invalid_file(path, reason))?;
         let identity_key = directory.read_identity_key()?;
         let spool = directory.lock_spool()?;
+        let start_time = platform.clock.get_monotonic_time();
         let mut contents = SpoolContents::read(&spool)?;
         contents.repair(&spool)?;
 
@@ -63,8 +66,11 @@ impl OfflineRobot {
             Some(state) => directory.read_signing_key(state.key_id)?,
             None => None,
         };
+        let mut last_boot = None;
         let mut chain = if let Some((state, key)) = state.zip(signing_key) {
-            ChainWriter::start_boot(&platform, key, &state, limit_bytes)
+            let chain = ChainWriter::start_boot(&platform, key, &state, limit_bytes, start_time);
+            last_boot = Some(chain.get_head().boot - 1 - u32::from(state.has_unwritten_boot));
+            chain
         } else {
             let predecessor = contents.head.map(|(_, head)| head);
             tracing::warn!(
@@ -98,7 +104,12 @@ impl OfflineRobot {
         };
         match robot.flush() {
             // Only uploading frees space, so the robot starts, and refuses events until then.
-            Err(error) if error.has_io_kind(io::ErrorKind::StorageFull) => Ok(robot),
+            Err(error) if error.has_io_kind(io::ErrorKind::StorageFull) => {
+                if let Some(Err(error)) = last_boot.map(|boot| robot.spool.mark_unwritten_boot(boot)) {
+                    tracing::error!(%error, "the next boot cannot tell that this one refused events");
+                }
+                Ok(robot)
+            }
             result => result
                 .and_then(|()| robot.directory.remove_other_signing_keys(robot.chain.get_key().get_key_id()))
                 .map(|()| robot),
@@ -107,7 +118,7 @@ impl OfflineRobot {
 
     /// Records `event`, and writes a segment if that fills one.
     pub fn record(&mut self, event: &Event<'_>) -> Result<Receipt, ClientError> {
-        let receipt = self.chain.record_event(event, &mut Omissions::default(), self.index.get_file_bytes())?;
+        let receipt = self.chain.record_event(event, None, &mut Omissions::default(), self.index.get_file_bytes())?;
         self.write_closed_segments()?;
         Ok(receipt)
     }
@@ -161,6 +172,12 @@ impl OfflineRobot {
     /// Makes the started robot record without connecting, until it is resumed.
     pub fn with_upload_paused(self, is_upload_paused: bool) -> Self {
         Self { is_upload_paused, ..self }
+    }
+
+    /// Names the queue in which the events of other processes wait.
+    pub fn with_input_queue(mut self, input_queue: Arc<dyn InputQueue>) -> Self {
+        self.chain.set_input_queue(input_queue);
+        self
     }
 
     /// Writes the spool on a thread of its own instead of the platform's pool, and keeps the

@@ -13,10 +13,13 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::chain_writer::ChainWriter;
 use crate::shared::{Recording, Shared, Uplink};
 use crate::uplink::{Pacer, run_backlog_lane, run_live_lane};
 use crate::writer::Writer;
-use crate::{ClientError, Event, InputState, Observer, OfflineRobot, Omissions, Receipt, RecordError, RobotStatus};
+use crate::{
+    Arrival, ClientError, Event, InputState, Observer, OfflineRobot, Omissions, Receipt, RecordError, RobotStatus,
+};
 
 /// Above this many unwritten bytes, a producer that can wait should flush.
 const CONGESTED_WRITE_BUFFER_BYTES: u64 = 2 << 20;
@@ -26,8 +29,6 @@ const ANCHOR_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_UNCERTAINTY_DELAY: Duration = Duration::from_secs(1);
 /// How long a shutdown waits for a stalled disk.
 const SHUTDOWN_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How late a heartbeat may be without counting as a stall.
-const STALL_TOLERANCE: Duration = Duration::from_millis(800);
 /// Keeps deadlines representable.
 const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 
@@ -130,22 +131,46 @@ impl Robot {
 
     /// Like [`Robot::record`], for an event that already lacks `omissions`. Adds to them.
     pub fn record_with_omissions(&self, event: &Event<'_>, omissions: &mut Omissions) -> Result<Receipt, RecordError> {
+        self.update_chain(|chain, spool_bytes| chain.record_event(event, None, omissions, spool_bytes))
+    }
+
+    /// Like [`Robot::record_with_omissions`], for an event that has waited since `arrival`. Its age counts from then.
+    pub fn record_received(
+        &self,
+        event: &Event<'_>,
+        arrival: Arrival,
+        omissions: &mut Omissions,
+    ) -> Result<Receipt, RecordError> {
+        self.update_chain(|chain, spool_bytes| chain.record_event(event, Some(arrival), omissions, spool_bytes))
+    }
+
+    /// Calls `update` with the chain and the spool's size, and wakes the writer if that gives it work.
+    fn update_chain<T>(&self, update: impl FnOnce(&mut ChainWriter, u64) -> T) -> T {
         let mut recording = self.shared.recording.lock();
-        let spool_bytes = recording.spool_bytes;
-        let receipt = recording.chain.record_event(event, omissions, spool_bytes)?;
-        let should_wake_writer = std::mem::take(&mut recording.is_writer_idle) || recording.chain.is_seal_due();
+        let (sequence, spool_bytes) = (recording.chain.get_head().sequence, recording.spool_bytes);
+        let result = update(&mut recording.chain, spool_bytes);
+        let has_work = recording.chain.get_head().sequence != sequence || recording.chain.has_unrecorded_loss();
+        let should_wake_writer =
+            has_work && (std::mem::take(&mut recording.is_writer_idle) || recording.chain.is_seal_due());
         drop(recording);
         if should_wake_writer {
             self.shared.wake_writer.notify_one();
         }
-        Ok(receipt)
+        result
     }
 
     /// Declares `event_count` events, the first of them `age` ago, as lost before they reached
     /// the robot library. That span is then incomplete. An `event_count` of 0 is an unknown number.
     pub fn report_dropped_events(&self, event_count: u64, age: Duration) {
         let age_ns = age.as_nanos().try_into().unwrap_or(u64::MAX);
-        self.shared.recording.lock().chain.count_refusals(event_count, age_ns);
+        self.update_chain(|chain, _| chain.count_refusals(event_count, age_ns));
+    }
+
+    /// Declares an unknown number of events as lost from `monotonic_time` until now.
+    pub fn report_loss_since(&self, monotonic_time: u64) {
+        self.update_chain(|chain, _| {
+            chain.count_refusals(0, self.get_monotonic_time().saturating_sub(monotonic_time) + 1)
+        });
     }
 
     /// Declares that the events come from a remote source, and its state. A shutdown then records
@@ -160,12 +185,9 @@ impl Robot {
         LostInput(self.shared.clone())
     }
 
-    /// Makes each span incomplete in which this process did not run, as an overdue heartbeat shows.
-    /// That is needed if other processes produce the events, because they continue meanwhile.
-    pub fn enable_stall_detection(&self) {
-        let options = &self.shared.config.options;
-        let interval = Duration::from_millis(options.heartbeat_interval_ms + 2 * options.seal_interval_ms);
-        self.shared.recording.lock().chain.set_stall_threshold(interval + STALL_TOLERANCE);
+    /// Returns the present reading of the clock that dates entries, in nanoseconds.
+    pub fn get_monotonic_time(&self) -> u64 {
+        self.shared.platform.clock.get_monotonic_time()
     }
 
     /// Seals a heartbeat, which states that every event up to now is recorded.
@@ -305,6 +327,12 @@ impl Robot {
     ///
     /// Returns whether everything was saved. What was not is durable in the spool.
     pub async fn shutdown(&self, drain_timeout: Duration) -> Result<bool, ClientError> {
+        self.finish_shutdown(self.prepare_shutdown(drain_timeout).await).await
+    }
+
+    /// The first part of [`Robot::shutdown`], which waits for the anchor. The chain still covers that time,
+    /// so a caller keeps its inputs open. Returns the deadline for [`Robot::finish_shutdown`].
+    pub async fn prepare_shutdown(&self, drain_timeout: Duration) -> Instant {
         let shared = &self.shared;
         let is_paused = shared.uplink.lock().is_paused;
         let deadline = Instant::now() + if is_paused { Duration::ZERO } else { drain_timeout.min(MAX_DRAIN_TIMEOUT) };
@@ -314,8 +342,15 @@ impl Robot {
             let uncertainty = shared.recording.lock().chain.get_time_uncertainty();
             tokio::time::sleep_until(deadline.min(Instant::now() + uncertainty.min(MAX_UNCERTAINTY_DELAY))).await;
         }
+        deadline
+    }
+
+    /// The rest of [`Robot::shutdown`], which begins with the shutdown entry.
+    pub async fn finish_shutdown(&self, deadline: Instant) -> Result<bool, ClientError> {
+        let shared = &self.shared;
         shared.recording.lock().chain.record_shutdown();
         let _ = timeout_at(deadline, self.wait_until_saved()).await;
+        let is_declared = timeout_at(deadline, self.declare_missing_entries()).await.is_ok();
         self.tasks.lanes.stop();
         shared.recording.lock().should_stop_writer = true;
         shared.wake_writer.notify_one();
@@ -330,7 +365,17 @@ impl Robot {
             ));
         }
         drop(recording);
-        Ok(self.count_unsaved_entries() == 0)
+        Ok(self.count_unsaved_entries() == 0 && is_declared)
+    }
+
+    /// Waits until a node has the holdings, if the spool has lost entries that were never saved.
+    async fn declare_missing_entries(&self) {
+        let holdings = self.shared.uplink.lock().index.list_holdings(self.shared.chain);
+        if holdings.iter().any(|it| it.held.get_count() + it.acknowledged.get_count() < it.sealed_count) {
+            self.shared.uplink.lock().should_send_holdings = true;
+            // A node handles a connection's messages in order, so the answer to a later request confirms them.
+            self.wait_for_anchor().await;
+        }
     }
 
     /// Waits until a new time anchor is recorded. Gives up if the cluster saves everything else and

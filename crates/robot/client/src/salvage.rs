@@ -1,9 +1,10 @@
 //! Reads the spool of a wrecked robot, without its keys and without changing any file.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use bytes::Bytes;
-use cbb_format::{ChainId, SequenceRange};
+use cbb_format::{ChainId, SequenceRange, SequenceSet};
 use cbb_platform::Platform;
 
 use crate::ClientError;
@@ -36,8 +37,9 @@ impl SalvagedSpool {
     }
 
     /// Reads the sealed segments in the order of recording, also those that were acknowledged.
+    /// The unsaved ranges that have no readable frame follow, without bytes.
     pub fn iter_sealed_segments(&self) -> impl Iterator<Item = Result<SalvagedSegment, ClientError>> {
-        self.contents.files.iter().flat_map(move |(name, file)| {
+        let segments = self.contents.files.iter().flat_map(move |(name, file)| {
             file.frames.iter().map(move |frame| {
                 let bytes = self.directory.read_segment(*name, frame)?;
                 Ok(SalvagedSegment {
@@ -46,7 +48,29 @@ impl SalvagedSpool {
                     bytes,
                 })
             })
-        })
+        });
+        segments.chain(self.list_missing_segments().into_iter().map(Ok))
+    }
+
+    /// Returns the ranges that were durable, as a later frame shows, and are neither stored nor acknowledged.
+    fn list_missing_segments(&self) -> Vec<SalvagedSegment> {
+        let mut stored = BTreeMap::<ChainId, SequenceSet>::new();
+        for frame in self.contents.files.values().flat_map(|file| &file.frames) {
+            stored.entry(frame.descriptor.chain).or_default().insert(frame.descriptor.range.sequences);
+        }
+        let mut segments = Vec::new();
+        for (chain, stored) in stored {
+            let durable_count = self.contents.durable_count.filter(|it| it.0 == chain).map_or(0, |it| it.1);
+            let last = stored.get_ranges().last().map_or(0, |range| range.last).max(durable_count.saturating_sub(1));
+            let missing = SequenceSet::from_iter([SequenceRange::new(0, last)]).subtract(&stored);
+            let unsaved = missing.subtract(&self.contents.saved_ranges.get_sequences(chain));
+            segments.extend(unsaved.get_ranges().iter().map(|&sequences| SalvagedSegment {
+                chain,
+                sequences,
+                bytes: None,
+            }));
+        }
+        segments
     }
 
     /// Returns the entries after the last seal, as a segment without a seal.

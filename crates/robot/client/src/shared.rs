@@ -92,8 +92,12 @@ impl Shared {
         entry_count
     }
 
-    /// Seals the head, and waits until it is durable or the write fails.
+    /// Records the reported losses, seals the head, and waits until it is durable or the write fails.
     pub async fn flush(&self) -> Result<(), ClientError> {
+        let loss_result = {
+            let recording = &mut *self.recording.lock();
+            recording.chain.record_loss(recording.spool_bytes)
+        };
         let entry_count = self.request_seal();
         self.wait_until(|| {
             let recording = self.recording.lock();
@@ -102,6 +106,7 @@ impl Shared {
             }
             Some(Err(ClientError::SpoolWrite(recording.spool_error.clone()?)))
         })
-        .await
+        .await?;
+        Ok(loss_result?)
     }
 }

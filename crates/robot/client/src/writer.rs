@@ -59,6 +59,11 @@ impl Schedule {
             self.seal_at = now + seal_interval;
             self.tail_at = options.get_tail_interval().map(|_| now);
         }
+        if now >= self.seal_at {
+            chain.check_unread_input();
+        }
+        // A loss that finds no space stays counted for the next attempt.
+        let _ = chain.record_loss(recording.spool_bytes);
         let priority = if chain.has_urgent_event() {
             LivePriority::Urgent
         } else if chain.is_seal_due() && chain.get_unwritten_bytes() < MAX_EXPEDITED_BYTES {

@@ -41,6 +41,10 @@ impl SavedRanges {
         self.0.entry(chain).or_default().insert(range);
     }
 
+    pub fn get_sequences(&self, chain: ChainId) -> SequenceSet {
+        self.0.get(&chain).cloned().unwrap_or_default()
+    }
+
     fn covers(&self, descriptor: &SegmentDescriptor) -> bool {
         self.0.get(&descriptor.chain).is_some_and(|ranges| ranges.covers(descriptor.range.sequences))
     }
@@ -368,7 +372,7 @@ impl SpoolIndex {
                 chain: *chain,
                 sealed_count: *sealed_count,
                 held: held.clone(),
-                acknowledged: self.saved_ranges.0.get(chain).cloned().unwrap_or_default(),
+                acknowledged: self.saved_ranges.get_sequences(*chain),
                 backlog_bytes: self.get_backlog_bytes(),
             })
             .collect()

@@ -37,6 +37,11 @@ pub(crate) const SEGMENT_TARGET_BYTES: usize = 256 << 10;
 /// The unsealed tail is written to these in turn, so a torn write leaves the previous copy.
 const TAIL_FILE_NAMES: [&str; 2] = ["0.tail", "1.tail"];
 
+/// Ends the name of an empty file, after the number of the newest journal that had a durable segment.
+const HEAD_MARKER_SUFFIX: &str = ".head";
+/// Ends the name of an empty file, after the number of a boot whose successor ran without a durable entry.
+const UNWRITTEN_MARKER_SUFFIX: &str = ".unwritten";
+
 /// Names one file of segments. Numbers increase with the age of the chain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct FileName {
@@ -120,6 +125,19 @@ impl SpoolDirectory {
 
     pub fn is_forked(&self, chain: ChainId) -> bool {
         self.file_system.open(&self.path.join(format!("{chain}.forked")), OpenMode::Read).is_ok()
+    }
+
+    /// Creates an empty file, which needs no free block.
+    fn create_marker(&self, number: u64, suffix: &str) -> Result<(), ClientError> {
+        self.access_file(format!("{number}{suffix}"), |file_system, path| {
+            file_system.open(path, OpenMode::Write).map(drop)
+        })
+    }
+
+    /// Durably notes that a boot after `last_boot` runs, although none of its entries could be written.
+    pub fn mark_unwritten_boot(&self, last_boot: u32) -> Result<(), ClientError> {
+        self.create_marker(last_boot.into(), UNWRITTEN_MARKER_SUFFIX)?;
+        self.sync()
     }
 
     fn sync(&self) -> Result<(), ClientError> {

@@ -5,11 +5,13 @@ use std::io;
 
 use bytes::Bytes;
 use cbb_format::system::{ChainHead, SystemEvent};
-use cbb_format::{DecodedSegment, Header, KeyId, SealBody, Segment};
+use cbb_format::{ChainId, DecodedSegment, Header, KeyId, SealBody, Segment};
 use cbb_platform::OpenMode;
 
 use super::frame::{FrameKind, read_frame, scan_frames};
-use super::{FileName, Frame, SavedRanges, SpoolDirectory, TAIL_FILE_NAMES};
+use super::{
+    FileName, Frame, HEAD_MARKER_SUFFIX, SavedRanges, SpoolDirectory, TAIL_FILE_NAMES, UNWRITTEN_MARKER_SUFFIX,
+};
 use crate::ClientError;
 
 /// Where the newest chain ends.
@@ -20,6 +22,10 @@ pub(crate) struct ChainState {
     pub key_id: KeyId,
     /// The entries after the last seal.
     pub tail: Option<DecodedSegment>,
+    /// Whether a later boot ran, of which no entry is in the spool.
+    pub has_unwritten_boot: bool,
+    /// Whether the zone of the last entry is that of an observed vehicle.
+    pub is_zone_observed: bool,
 }
 
 pub(crate) struct ScannedFile {
@@ -46,7 +52,13 @@ pub(crate) struct SpoolContents {
     unconfirmed_frames: Vec<(FileName, Frame)>,
     /// Whether a bad sector follows the last frame. It may hide seals that have left the robot.
     is_end_unreadable: bool,
-    /// The remains of an interrupted rebatch.
+    /// Whether the newest journal with a durable segment is missing or has no frame.
+    is_head_lost: bool,
+    /// The numbers of the boots whose successor ran without a durable entry.
+    unwritten_markers: Vec<u64>,
+    /// The newest chain, and how many of its entries a frame states to have been durable.
+    pub durable_count: Option<(ChainId, u64)>,
+    /// The remains of an interrupted rebatch, and outdated markers.
     obsolete_files: Vec<String>,
 }
 
@@ -64,6 +76,7 @@ impl SpoolContents {
         let Some(last_frame) = contents.scan_files(directory)? else {
             return Ok(contents);
         };
+        contents.durable_count = Some((last_frame.descriptor.chain, last_frame.durable_count));
         // Truncating a torn write would also remove the bad sector, and the chain could then be continued.
         if !contents.is_end_unreadable {
             contents.check_last_write(directory, &last_frame)?;
@@ -78,6 +91,13 @@ impl SpoolContents {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             names => names.map_err(ClientError::from_io(&directory.path))?,
         };
+        let list_markers = |suffix| names.iter().filter_map(move |name| name.strip_suffix(suffix)?.parse::<u64>().ok());
+        self.unwritten_markers = list_markers(UNWRITTEN_MARKER_SUFFIX).collect();
+        let head_number = list_markers(HEAD_MARKER_SUFFIX).max();
+        let old_numbers = list_markers(HEAD_MARKER_SUFFIX).filter(|number| Some(*number) < head_number);
+        self.obsolete_files.extend(old_numbers.map(|number| format!("{number}{HEAD_MARKER_SUFFIX}")));
+        self.next_file_number = head_number.map_or(0, |number| number.saturating_add(1));
+        self.is_head_lost = head_number.is_some();
         let mut last_frame = None;
         for text in names {
             let Some(name) = FileName::parse(&text) else {
@@ -97,6 +117,7 @@ impl SpoolContents {
                 let length = file.get_length()?;
                 let (mut frames, is_end_unreadable) = scan_frames(&*file, length)?;
                 self.is_end_unreadable = is_end_unreadable || self.is_end_unreadable && frames.is_empty();
+                self.is_head_lost &= frames.is_empty() || Some(name.number) < head_number;
                 last_frame = frames.last().copied().or(last_frame);
                 for frame in frames.extract_if(.., |frame| frame.kind == FrameKind::SavedRanges) {
                     if let Some(Ok(ranges)) = frame.read_body(&*file)?.map(|body| postcard::from_bytes(&body)) {
@@ -169,7 +190,14 @@ impl SpoolContents {
         };
         let tail = read_tail(directory, &seal.body)?;
         self.tail_bytes = tail.as_ref().map(|(segment, _)| segment.get_bytes().clone());
+        let newest_segment = tail.as_ref().map_or(&decoded, |(_, tail)| tail);
+        let last_entry = newest_segment.iter_entries().last().expect("a segment has an entry");
+        let last_boot = u64::from(last_entry.header.boot);
+        let old_boots = self.unwritten_markers.iter().filter(|boot| **boot != last_boot);
+        self.obsolete_files.extend(old_boots.map(|boot| format!("{boot}{UNWRITTEN_MARKER_SUFFIX}")));
         self.chain_state = Some(ChainState {
+            has_unwritten_boot: self.unwritten_markers.contains(&last_boot),
+            is_zone_observed: last_entry.header.flags.observed && !last_entry.subjects.is_empty(),
             last_seal: seal.body.clone(),
             last_header: *decoded.get_header(decoded.get_entry_count() - 1),
             key_id,
@@ -182,7 +210,7 @@ impl SpoolContents {
     /// may have died before a sync, or seen one fail, and its writes may exist only in the page cache.
     pub fn repair(&mut self, directory: &SpoolDirectory) -> Result<(), ClientError> {
         directory.file_system.create_directories(&directory.path).map_err(ClientError::from_io(&directory.path))?;
-        self.chain_state.take_if(|_| self.is_end_unreadable);
+        self.chain_state.take_if(|_| self.is_end_unreadable || self.is_head_lost);
         for (name, frame) in &self.unconfirmed_frames {
             directory.access_file(name, |file_system, path| {
                 let file = file_system.open(path, OpenMode::Write)?;

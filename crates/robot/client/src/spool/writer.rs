@@ -5,7 +5,10 @@ use std::sync::Arc;
 use cbb_platform::{File, OpenMode};
 
 use super::frame::{FrameBuffer, FrameKind};
-use super::{EncodedSegment, FileName, Frame, SavedRanges, SegmentDescriptor, SpoolDirectory, TAIL_FILE_NAMES};
+use super::{
+    EncodedSegment, FileName, Frame, HEAD_MARKER_SUFFIX, SavedRanges, SegmentDescriptor, SpoolDirectory,
+    TAIL_FILE_NAMES,
+};
 use crate::ClientError;
 
 /// The size at which a journal is closed, in all but small spools.
@@ -38,6 +41,8 @@ pub(crate) struct SpoolWriter {
     journal_limit_bytes: u64,
     /// The last durable segment of the current chain.
     head: Option<SegmentDescriptor>,
+    /// The number in the name of the head marker that this writer has created.
+    marked_number: Option<u64>,
     tail_files: [Option<Arc<dyn File>>; 2],
     next_tail_index: usize,
 }
@@ -50,6 +55,7 @@ impl SpoolWriter {
             next_file_number,
             journal_limit_bytes: JOURNAL_TARGET_BYTES,
             head: None,
+            marked_number: None,
             tail_files: [None, None],
             next_tail_index: 0,
         }
@@ -96,6 +102,7 @@ impl SpoolWriter {
         journal.length += buffer.bytes.len() as u64;
         if let Some(segment) = segments.last() {
             journal.write_commit_frame(&segment.descriptor);
+            self.mark_head(journal.name.number);
         }
         journal.uncompressed_bytes +=
             segments.iter().map(|segment| u64::from(segment.descriptor.uncompressed_bytes)).sum::<u64>();
@@ -104,6 +111,17 @@ impl SpoolWriter {
             self.journal = Some(journal);
         }
         Ok(result)
+    }
+
+    /// Lets the next boot notice the loss of the journal `number`, instead of continuing from an older one.
+    fn mark_head(&mut self, number: u64) {
+        // The segments are durable without the marker, and the next append tries again.
+        if self.marked_number != Some(number)
+            && self.directory.create_marker(number, HEAD_MARKER_SUFFIX).is_ok()
+            && let Some(old_number) = self.marked_number.replace(number)
+        {
+            let _ = self.directory.remove_file(format!("{old_number}{HEAD_MARKER_SUFFIX}"));
+        }
     }
 
     fn create_journal(&mut self) -> Result<Journal, ClientError> {

@@ -474,10 +474,11 @@ impl LiveLane {
         if !is_needed && now + COALESCING_TIME < self.anchor_at {
             return;
         }
-        let is_recorded = anchor.is_some_and(|anchor| {
+        let result = anchor.map(|anchor| {
             let recording = &mut *self.shared.recording.lock();
-            recording.chain.record_anchor(anchor, recording.spool_bytes).is_ok()
+            recording.chain.record_anchor(anchor, recording.spool_bytes)
         });
+        let is_recorded = result == Some(Ok(()));
         let refresh_file = |anchor| self.shared.uplink.lock().clock_file.as_mut()?.refresh_anchor(anchor);
         if let Some(file) = anchor.and_then(refresh_file) {
             let directory = self.shared.directory.clone();
@@ -485,7 +486,7 @@ impl LiveLane {
         }
         self.anchor_at = now + if is_recorded { ANCHOR_INTERVAL } else { ANCHOR_RETRY_DELAY };
         self.is_anchor_periodic = is_recorded;
-        if is_recorded && is_needed {
+        if is_needed && (is_recorded || result == Some(Err(crate::RecordError::Closed))) {
             self.shared.uplink.lock().anchor_needed_after = None;
             self.shared.progress.notify_waiters();
         } else if is_recorded && std::mem::take(&mut self.should_seal_anchor) {

@@ -1,9 +1,10 @@
 //! Clocks, seals, keys and limits of the recorded chain.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_client::{Event, InputState, Omissions, RecordError};
+use cbb_client::{Arrival, Event, InputQueue, InputState, Omissions, RecordError, RobotOptions};
 use cbb_format::limits::{MAX_CITATIONS, MAX_PAYLOAD_BYTES};
 use cbb_format::system::SystemEvent;
 use cbb_format::{Citation, NANOSECONDS_PER_SECOND, Token};
@@ -128,24 +129,92 @@ async fn covers_no_span_in_which_a_remote_input_was_silent_or_unobserved() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn declares_a_stall_before_the_heartbeat_that_would_cover_it() {
+async fn dates_an_event_back_or_declares_its_span() {
     let cluster = FakeCluster::start().await;
-    let machine = TestRobot::enroll(&cluster, 1);
-    let stall_ns = 10 * NANOSECONDS_PER_SECOND as u64;
-    machine.clock.lag_ns.store(stall_ns, Ordering::Relaxed);
+    let options = RobotOptions { heartbeat_interval_ms: 60_000, ..RobotOptions::default() };
+    let machine = TestRobot::enroll_with(&cluster, 1, options);
     let robot = machine.start_paused();
-    robot.enable_stall_detection();
-    record_for(&robot, SECOND).await;
-    sleep(5 * SECOND).await;
-    machine.clock.lag_ns.store(0, Ordering::Relaxed);
-    sleep(5 * SECOND).await;
+    sleep(20 * SECOND).await;
+    let get_time = |age: u32| robot.get_monotonic_time() - (age * SECOND).as_nanos() as u64;
+    let record = |age: u32, [earliest, latest]: [u32; 2]| {
+        let arrival = Arrival { earliest: get_time(earliest), latest: get_time(latest) };
+        let event = Event { age: age * SECOND, ..create_event(b"") };
+        robot.record_received(&event, arrival, &mut Omissions::default()).unwrap().sequence as usize
+    };
+    let first_sequence = record(5, [10, 10]);
+    // The arrival is uncertain, as after a stall. The second event of that stall needs no further entry.
+    record(0, [10, 0]);
+    record(0, [10, 0]);
+    // The chain has passed the time of this event.
+    record(18, [0, 0]);
+    let expected = [
+        ("pose", 15),
+        ("cbb.overflow", 0),
+        ("pose", 0),
+        ("pose", 0),
+        ("cbb.loss:64", 0),
+        ("cbb.overflow", 0),
+        ("pose", 0),
+        ("cbb.shutdown", 0),
+    ];
+    let (expected, loss_start) = (expected.map(|(name, age)| (name, get_time(age))), get_time(18));
     robot.shutdown(SECOND).await.unwrap();
     machine.drain().await;
+    let entries = &cluster.lock_store().verify_chain(machine.chain)[first_sequence..][..expected.len()];
+    assert_eq!(Vec::from_iter(entries.iter().map(|it| (it.event_type.as_str(), it.header.monotonic_time))), expected);
+    assert!(
+        matches!(entries[4].system_event, Some(SystemEvent::Loss { first_monotonic_time, .. }) if first_monotonic_time == loss_start)
+    );
+}
+
+/// Input that stays unread from a monotonic time on.
+struct UnreadInput(u64);
+
+impl InputQueue for UnreadInput {
+    fn is_empty(&self) -> bool {
+        false
+    }
+
+    fn find_oldest_unread_time(&self) -> Option<u64> {
+        Some(self.0)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn covers_no_span_whose_input_is_unread() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let input_queue = Arc::new(UnreadInput(machine.clock.get_monotonic_time()));
+    let robot = machine.open().with_input_queue(input_queue).start(Arc::new(()));
+    let boot_sequence = robot.get_status().last_sequence as usize;
+    sleep(10 * SECOND).await;
+    robot.record(&create_event(b"of another input")).unwrap();
+    sleep(10 * SECOND).await;
     let entries = cluster.lock_store().verify_chain(machine.chain);
-    let overflow_spans_ns: Vec<_> = (entries.windows(2).filter(|pair| pair[1].event_type == "cbb.overflow"))
-        .map(|pair| pair[1].header.monotonic_time - pair[0].header.monotonic_time)
-        .collect();
-    assert!(matches!(overflow_spans_ns[..], [span_ns] if span_ns >= stall_ns), "{overflow_spans_ns:?}");
+    let types: Vec<_> = entries[boot_sequence..].iter().map(|entry| entry.event_type.as_str()).collect();
+    assert_eq!(types, ["cbb.boot", "cbb.anchor", "pose", "cbb.loss:16", "cbb.overflow"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_a_reported_loss_through_a_power_cut() {
+    for should_flush in [true, false] {
+        let cluster = FakeCluster::start().await;
+        let options = RobotOptions { heartbeat_interval_ms: 60_000, ..RobotOptions::default() };
+        let mut machine = TestRobot::enroll_with(&cluster, 1, options);
+        let robot = machine.start_paused();
+        record_for(&robot, 5 * SECOND).await;
+        sleep(SECOND).await;
+        robot.report_dropped_events(50, 3 * SECOND);
+        match should_flush {
+            true => robot.flush().await.unwrap(),
+            false => sleep(SECOND / 5).await,
+        }
+        machine.cut_power(1);
+        drop(robot);
+        machine.drain().await;
+        let entries = cluster.lock_store().verify_chain(machine.chain);
+        assert!(entries.iter().any(|entry| entry.event_type == "cbb.loss:4"), "should_flush={should_flush}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

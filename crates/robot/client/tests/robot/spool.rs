@@ -327,3 +327,88 @@ async fn leaves_free_space_on_a_small_file_system_and_continues_after_uploading(
     robot.record(&create_event(&payloads[0])).unwrap();
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn skips_the_number_of_a_boot_that_a_full_disk_never_stored() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    machine.open().shutdown().unwrap();
+    machine.disk.lock_faults().capacity_bytes = Some(machine.disk.list_files().iter().map(|(_, length)| length).sum());
+    for _ in 0..2 {
+        assert!(machine.open().record(&create_event(b"")).is_err());
+    }
+    machine.disk.lock_faults().capacity_bytes = None;
+    machine.drain().await;
+    machine.drain().await;
+    let mut boots = Vec::from_iter(cluster.lock_store().list_chain(machine.chain).iter().map(|it| it.header.boot));
+    boots.dedup();
+    assert_eq!(boots, [0, 1, 3, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn starts_a_new_chain_when_the_newest_journal_is_lost() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    for _ in 0..2 {
+        machine.open().shutdown().unwrap();
+    }
+    machine.disk.remove_file(&machine.list_spool_files().pop().unwrap().0).unwrap();
+    let new_chain = machine.drain().await;
+    assert_ne!(new_chain, machine.chain);
+    assert_eq!(machine.drain().await, new_chain);
+}
+
+#[tokio::test(start_paused = true)]
+async fn starts_a_new_chain_when_the_signing_key_is_damaged() {
+    for is_unreadable in [false, true] {
+        let cluster = FakeCluster::start().await;
+        let machine = TestRobot::enroll(&cluster, 1);
+        let robot = machine.start();
+        robot.rotate_key().await.unwrap();
+        assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+        let mut files = machine.disk.list_files().into_iter();
+        let (path, _) = files.find(|(path, _)| path.to_string_lossy().contains("signing-")).unwrap();
+        match is_unreadable {
+            true => machine.disk.damage_sector(&path, 0, ENODATA),
+            false => machine.disk.replace_file(&path, &[0; 65]).unwrap(),
+        }
+        assert_ne!(machine.drain().await, machine.chain);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn salvage_names_an_unsaved_segment_with_a_damaged_frame_header() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    // The files of these boots are saved and removed, which is no damage.
+    machine.drain().await;
+    machine.drain().await;
+    let mut robot = machine.open();
+    let boot_sequence = robot.get_head().sequence;
+    robot.record(&create_event(b"")).unwrap();
+    robot.shutdown().unwrap();
+    let list_damaged_ranges = || {
+        let spool = SalvagedSpool::open(&machine.platform, get_robot_directory()).unwrap();
+        let damaged = spool.iter_sealed_segments().map(Result::unwrap).filter(|segment| segment.bytes.is_none());
+        Vec::from_iter(damaged.map(|segment| (segment.sequences.first, segment.sequences.last)))
+    };
+    assert_eq!(list_damaged_ranges(), []);
+    machine.disk.flip_bit(&machine.list_spool_files().pop().unwrap().0, 100);
+    assert_eq!(list_damaged_ranges(), [(boot_sequence, boot_sequence)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn declares_a_segment_that_is_lost_just_before_the_end_of_a_shutdown() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    machine.drain().await;
+    let mut robot = machine.open();
+    robot.record(&create_event(&generate_payload(1, 2000))).unwrap();
+    robot.flush().unwrap();
+    robot.shutdown().unwrap();
+    machine.disk.flip_bit(&machine.list_spool_files().pop().unwrap().0, 1500);
+    machine.drain().await;
+    let store = cluster.lock_store();
+    let holdings = store.holdings.last().unwrap();
+    assert_eq!(holdings.sealed_count - holdings.held.get_count() - holdings.acknowledged.get_count(), 1);
+}

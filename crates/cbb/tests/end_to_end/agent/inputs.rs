@@ -1,0 +1,234 @@
+//! Input that the agent receives late, in part or not at all.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use cbb_agent::Recorder;
+use cbb_agent::messages::Command;
+use cbb_client::{Event, MAX_EVENT_DELAY};
+use jiff::Timestamp;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::Child;
+
+use super::{TIMEOUT, list_reasons_at, send_signal, start_socket_agent, stop_socket_agent};
+use crate::harness::{TestCluster, list_field, wait_until};
+use crate::robot_session::*;
+
+async fn start_cluster_with_cart() -> TestCluster {
+    let cluster = TestCluster::start().await;
+    enroll_robot(&cluster, "cart").await;
+    cluster
+}
+
+fn connect_recorder(cluster: &TestCluster) -> Recorder {
+    Recorder::connect(&cluster.get_path("agent.sock"), None, Duration::ZERO).unwrap()
+}
+
+fn open_input(cluster: &TestCluster) -> Recorder {
+    let recorder = connect_recorder(cluster);
+    recorder.execute_command(Command::OpenInput { name: "/odom".into() }, TIMEOUT).unwrap();
+    recorder
+}
+
+/// Returns once no thread of `agent` runs.
+async fn pause_agent(agent: &Child) {
+    send_signal(agent, Signal::STOP);
+    wait_until("the agent is paused", async || {
+        let mut threads = std::fs::read_dir(format!("/proc/{}/task", agent.id().unwrap())).unwrap().flatten();
+        threads
+            .all(|it| std::fs::read_to_string(it.path().join("stat")).is_ok_and(|stat| stat.contains(") T ")))
+            .then_some(())
+    })
+    .await
+}
+
+/// Starts an agent on stdio, and returns once it answers.
+async fn start_stdio_agent(cluster: &TestCluster) -> Child {
+    let mut agent = cluster.build_command("agent --stdio --robot-dir cart".split(' ')).spawn().unwrap();
+    agent.stdin.as_mut().unwrap().write_all(b"{\"command\": \"flush\"}\n").await.unwrap();
+    agent.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    agent
+}
+
+async fn wait_for_reasons(cluster: &TestCluster, expected: &[&str]) {
+    let is_expected = async || list_reasons_at(cluster, Timestamp::now(), "").await.iter().eq(expected);
+    wait_until("the coverage follows the input", async || is_expected().await.then_some(())).await
+}
+
+async fn list_types(cluster: &TestCluster, start: Timestamp) -> Vec<String> {
+    list_field(&run_query(cluster, &select_since(start)).await["events"], "type")
+        .into_iter()
+        .map(String::from)
+        .collect()
+}
+
+#[tokio::test]
+async fn names_the_span_of_a_line_that_waited_for_a_paused_agent() {
+    let cluster = start_cluster_with_cart().await;
+    let mut agent = start_stdio_agent(&cluster).await;
+    let mut times = Vec::new();
+    for line in ["", "{\"type\": \"stop\"}\n"] {
+        pause_agent(&agent).await;
+        times.push(Timestamp::now());
+        agent.stdin.as_mut().unwrap().write_all(line.as_bytes()).await.unwrap();
+        tokio::time::sleep(2 * MAX_EVENT_DELAY).await;
+        send_signal(&agent, Signal::CONT);
+        wait_for_reasons(&cluster, &[]).await;
+    }
+    assert!(agent.wait_with_output().await.unwrap().status.success());
+    assert_eq!(list_reasons_at(&cluster, times[0], "").await, BTreeSet::new());
+    assert_eq!(list_reasons_at(&cluster, times[1], "").await, ["overflow".into()].into());
+}
+
+#[tokio::test]
+async fn names_the_span_of_an_event_that_waited_for_a_short_restart() {
+    let cluster = start_cluster_with_cart().await;
+    let agent = start_socket_agent(&cluster).await;
+    let recorder = connect_recorder(&cluster);
+    stop_socket_agent(agent).await;
+    recorder.record(&Event { event_type: "stop", ..Event::default() }).unwrap();
+    let time = Timestamp::now();
+    tokio::time::sleep(2 * MAX_EVENT_DELAY).await;
+    let agent = start_socket_agent(&cluster).await;
+    assert!(recorder.close(TIMEOUT).unwrap());
+    stop_socket_agent(agent).await;
+    assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
+}
+
+#[tokio::test]
+async fn serves_its_socket_while_a_shutdown_waits_for_the_cluster() {
+    let cluster = start_cluster_with_cart().await;
+    let mut agent = start_socket_agent(&cluster).await;
+    for index in 0..3 {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    let mut stream = BufReader::new(UnixStream::connect(cluster.get_path("agent.sock")).unwrap());
+    let mut read_last_sequence = || {
+        stream.get_mut().write_all(b"{\"command\": \"get_status\"}\n").unwrap();
+        let line = (&mut stream).lines().next().expect("the agent closed its socket").unwrap();
+        serde_json::from_str::<Value>(&line).unwrap()["status"]["last_sequence"].as_u64().unwrap()
+    };
+    send_signal(&agent, Signal::TERM);
+    let sequence = read_last_sequence();
+    // The socket is served for as long as heartbeats cover the time.
+    while read_last_sequence() < sequence + 2 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    agent.kill().await.unwrap();
+}
+
+#[tokio::test]
+async fn records_the_lines_in_its_pipe_at_sigterm() {
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    for _ in 0..3 {
+        let mut agent = start_stdio_agent(&cluster).await;
+        let mut input = agent.stdin.take().unwrap();
+        pause_agent(&agent).await;
+        input.write_all("{\"type\":\"stop\"}\n".repeat(200).as_bytes()).await.unwrap();
+        send_signal(&agent, Signal::TERM);
+        send_signal(&agent, Signal::CONT);
+        assert!(agent.wait_with_output().await.unwrap().status.success());
+    }
+    assert_eq!(list_types(&cluster, start).await.len(), 600);
+}
+
+#[tokio::test]
+async fn records_the_partial_line_of_a_connection_that_is_reset() {
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    let agent = start_socket_agent(&cluster).await;
+    let mut stream = tokio::net::UnixStream::connect(cluster.get_path("agent.sock")).await.unwrap();
+    stream.write_all(b"{\"type\": \"obstacle\"}\n{\"type\": \"stop\", \"payload\": \"bum").await.unwrap();
+    // The rest of the response stays unread, so closing the stream resets it.
+    stream.read_u8().await.unwrap();
+    drop(stream);
+    stop_socket_agent(agent).await;
+    assert_eq!(list_types(&cluster, start).await, ["obstacle", "stop"]);
+}
+
+#[tokio::test]
+async fn close_delivers_a_full_buffer_or_declares_it() {
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    let agent = start_socket_agent(&cluster).await;
+    let [recorder, dropped_recorder] = [(); 2].map(|()| connect_recorder(&cluster));
+    pause_agent(&agent).await;
+    let event = Event { event_type: "scan", payload: &[7; 1 << 20], ..Event::default() };
+    let queued_count = std::iter::repeat_with(|| recorder.record(&event)).take_while(Result::is_ok).count();
+    assert!(!recorder.close(Duration::ZERO).unwrap());
+    send_signal(&agent, Signal::CONT);
+    assert!(recorder.close(TIMEOUT).unwrap());
+
+    pause_agent(&agent).await;
+    // This command fills the socket, so that no byte of the event leaves the buffer.
+    let _ = dropped_recorder.execute_command(Command::OpenInput { name: " ".repeat(1 << 20) }, Duration::ZERO);
+    for _ in 0..100 {
+        dropped_recorder.record(&Event { event_type: "stop", ..Event::default() }).unwrap();
+    }
+    drop(dropped_recorder);
+    send_signal(&agent, Signal::CONT);
+    let get_refused_count = || recorder.execute_command(Command::GetStatus {}, TIMEOUT).unwrap().refused_event_count;
+    wait_until("the buffered events are declared", async || (get_refused_count() > 100).then_some(())).await;
+    stop_socket_agent(agent).await;
+    assert_eq!(list_types(&cluster, start).await, vec!["scan"; queued_count]);
+}
+
+#[tokio::test]
+async fn stays_covered_when_a_replaced_connection_of_an_input_breaks() {
+    let cluster = start_cluster_with_cart().await;
+    let agent = start_socket_agent(&cluster).await;
+    let [old_recorder, new_recorder] = [(); 2].map(|()| open_input(&cluster));
+    drop(old_recorder);
+    for _ in 0..2 {
+        wait_for_reasons(&cluster, &[]).await;
+    }
+    drop(new_recorder);
+    wait_for_reasons(&cluster, &["overflow"]).await;
+    stop_socket_agent(agent).await;
+}
+
+#[tokio::test]
+async fn reopens_an_idle_input_when_the_agent_restarts() {
+    let workspace = crate::harness::Workspace::new();
+    let listener = tokio::net::UnixListener::bind(workspace.get_path("agent.sock")).unwrap();
+    let recorder = Recorder::connect(&workspace.get_path("agent.sock"), None, Duration::ZERO).unwrap();
+    let _ = recorder.execute_command(Command::OpenInput { name: "/odom".into() }, Duration::ZERO);
+    for _ in 0..2 {
+        let (stream, _) = tokio::time::timeout(TIMEOUT, listener.accept()).await.unwrap().unwrap();
+        let mut stream = stream.into_std().unwrap();
+        stream.set_nonblocking(false).unwrap();
+        let line = BufReader::new(&stream).lines().next().unwrap().unwrap();
+        assert_eq!(serde_json::from_str::<Value>(&line).unwrap(), json!({"command": "open_input", "name": "/odom"}));
+        stream.write_all(b"{\"error\": \"any response\"}\n").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn keeps_the_location_of_an_observed_vehicle_apart_from_the_observer() {
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    let far_pose = json!({"x": 40, "y": 2});
+    for request in [
+        json!({"type": "park", "zone": "dock-7", "pose": {"x": 1, "y": 2}}).to_string(),
+        json!({"type": "seen", "observed": true, "subjects": ["forklift"], "zone": "aisle-1", "pose": far_pose})
+            .to_string(),
+        json!({"type": "tick"}).to_string(),
+        json!({"type": "seen", "observed": true, "subjects": ["forklift", 17], "pose": far_pose}).to_string(),
+        json!({"type": "invalid", "observed": true, "subjects": [17, "forklift"], "zone": "yard", "pose": far_pose})
+            .to_string(),
+        json!({"type": "invalid", "observed": true, "subjects": [17], "pose": far_pose}).to_string(),
+        json!({"type": "invalid", "observed": 1, "subjects": ["forklift"], "pose": far_pose}).to_string(),
+        format!(r#"{{"type": "invalid", "observed": true, "pose": {far_pose}, "subj"#),
+    ] {
+        agent.send_request(request).await;
+    }
+    agent.finish().await;
+    let answer = run_query(&cluster, &select_since(start)).await;
+    // The fifth event is left with the forklift as its subject, which does not move to the yard.
+    let zones = [&["dock-7", "aisle-1", "dock-7", "aisle-1", "aisle-1"][..], &["dock-7"; 3]].concat();
+    assert_eq!(list_field(&answer["events"], "zone"), zones);
+    let has_pose = Vec::from_iter(list_events(&answer).iter().map(|event| !event["pose"].is_null()));
+    assert_eq!(has_pose, [true, true, false, true, false, false, false, false]);
+}

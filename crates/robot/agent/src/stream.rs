@@ -1,0 +1,207 @@
+//! Finds out when the bytes of a pipe or a socket arrived, also while nothing reads them.
+//!
+//! The kernel keeps no such time. So the count of unread bytes is sampled, and the bytes that one
+//! sample adds arrived after the sample before it.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use cbb_client::{Arrival, InputQueue};
+use cbb_platform::{Clock, SystemClock};
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// A stream with this many unread bytes may be full, so that its producer's write blocks.
+const MIN_FULL_BYTES: u64 = 4096;
+/// A full stream slows its producer. Beyond this time, the blocked write counts as input that waited.
+const MAX_BACKPRESSURE_NS: u64 = 2_000_000_000;
+
+/// Samples all input streams of an agent on one thread.
+pub struct StreamMonitor {
+    streams: Mutex<Vec<Weak<InputStream>>>,
+}
+
+impl StreamMonitor {
+    /// Starts the thread, which ends once the monitor is dropped.
+    pub fn start() -> io::Result<Arc<Self>> {
+        let monitor = Arc::new(Self { streams: Mutex::default() });
+        let weak_monitor = Arc::downgrade(&monitor);
+        std::thread::Builder::new().name("cbb-input".into()).spawn(move || {
+            while let Some(streams) = weak_monitor.upgrade().map(|monitor| monitor.list_streams()) {
+                streams.into_iter().for_each(|stream| stream.take_sample(&mut stream.log.lock()));
+                std::thread::sleep(SAMPLE_INTERVAL);
+            }
+        })?;
+        Ok(monitor)
+    }
+
+    /// Adds a stream that had no input at the monotonic time `empty_time`.
+    pub fn add_stream(&self, descriptor: OwnedFd, empty_time: u64) -> io::Result<Arc<InputStream>> {
+        let file = File::from(descriptor);
+        let log = Mutex::new(ArrivalLog { sample_time: empty_time, ..ArrivalLog::default() });
+        let stream = Arc::new(InputStream { is_regular_file: file.metadata()?.is_file(), file, log });
+        stream.take_sample(&mut stream.log.lock());
+        let mut streams = self.streams.lock();
+        streams.retain(|stream| stream.strong_count() > 0);
+        streams.push(Arc::downgrade(&stream));
+        Ok(stream)
+    }
+
+    fn list_streams(&self) -> Vec<Arc<InputStream>> {
+        self.streams.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
+impl InputQueue for StreamMonitor {
+    fn is_empty(&self) -> bool {
+        self.list_streams().iter().all(|stream| stream.log.lock().find_unexecuted().is_none())
+    }
+
+    fn find_oldest_unread_time(&self) -> Option<u64> {
+        self.list_streams().iter().filter_map(|stream| Some(stream.log.lock().unread.front()?.1.earliest)).min()
+    }
+}
+
+#[derive(Default)]
+struct ArrivalLog {
+    /// The unread bytes in order, as counts with their arrival.
+    unread: VecDeque<(u64, Arrival)>,
+    unread_bytes: u64,
+    /// The arrival of the bytes that are read and not yet executed.
+    executing: Option<Arrival>,
+    /// Bytes that `unread` lacks arrive after this time.
+    sample_time: u64,
+    /// `earliest` of the latest arrival.
+    growth_time: u64,
+    /// When the stream was last seen full for longer than [`MAX_BACKPRESSURE_NS`].
+    blocked_time: Option<u64>,
+}
+
+impl ArrivalLog {
+    /// Notes that the stream had `unread_bytes` at some time from `start` to `end`.
+    fn add_sample(&mut self, unread_bytes: u64, start: u64, end: u64) {
+        self.blocked_time.take_if(|time| self.sample_time > *time + MAX_BACKPRESSURE_NS);
+        if unread_bytes > self.unread_bytes {
+            let earliest = self.blocked_time.take().map_or(self.sample_time, |_| self.growth_time);
+            self.unread.push_back((unread_bytes - self.unread_bytes, Arrival { earliest, latest: end }));
+            (self.unread_bytes, self.growth_time) = (unread_bytes, self.sample_time);
+        } else if unread_bytes >= MIN_FULL_BYTES && start > self.growth_time + MAX_BACKPRESSURE_NS {
+            self.blocked_time = Some(start);
+        } else if unread_bytes == 0 {
+            // A terminal discards its unread input at an interrupt.
+            self.unread.clear();
+            self.unread_bytes = 0;
+        }
+        self.sample_time = start;
+    }
+
+    fn find_unexecuted(&self) -> Option<Arrival> {
+        self.executing.or(self.unread.front().map(|(_, arrival)| *arrival))
+    }
+}
+
+/// The reading end of a pipe or a socket, or a file.
+pub struct InputStream {
+    file: File,
+    /// A file has no producer that continues meanwhile, so its bytes arrive when they are read.
+    is_regular_file: bool,
+    log: Mutex<ArrivalLog>,
+}
+
+impl InputStream {
+    fn take_sample(&self, log: &mut ArrivalLog) {
+        let start = SystemClock.get_monotonic_time();
+        let unread_bytes = if self.is_regular_file { 0 } else { self.count_unread_bytes() };
+        log.add_sample(unread_bytes, start, SystemClock.get_monotonic_time());
+    }
+
+    fn count_unread_bytes(&self) -> u64 {
+        // A device without a queue, such as /dev/null, refuses the request.
+        rustix::io::ioctl_fionread(&self.file).unwrap_or(0)
+    }
+
+    /// Returns whether input or the end of the stream arrived within `timeout`.
+    pub(crate) fn wait_until_readable(&self, timeout: Option<Duration>) -> io::Result<bool> {
+        poll_readable(&self.file, timeout)
+    }
+
+    /// Reads bytes that arrived together from a readable stream. Returns `None` at its end.
+    /// The caller reports their execution with [`InputStream::mark_executed`].
+    pub(crate) fn read_chunk<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<(&'a [u8], Arrival)>> {
+        let log = &mut *self.log.lock();
+        self.take_sample(log);
+        let unsampled = (u64::MAX, Arrival { earliest: log.sample_time, latest: log.sample_time });
+        let (byte_count, arrival) = log.unread.front().copied().unwrap_or(unsampled);
+        let limit = byte_count.min(buffer.len() as u64) as usize;
+        let length = (&self.file).read(&mut buffer[..limit])?;
+        if let Some((byte_count, _)) = log.unread.front_mut() {
+            *byte_count -= length as u64;
+            log.unread_bytes -= length as u64;
+            if *byte_count == 0 {
+                log.unread.pop_front();
+            }
+        }
+        log.executing = (length > 0).then_some(arrival);
+        Ok(log.executing.map(|arrival| (&buffer[..length], arrival)))
+    }
+
+    pub(crate) fn mark_executed(&self) {
+        self.log.lock().executing = None;
+    }
+
+    /// Whether unread bytes can have arrived before the monotonic time `time`.
+    pub(crate) fn has_unread_input_before(&self, time: u64) -> bool {
+        let log = &mut *self.log.lock();
+        self.take_sample(log);
+        log.unread.front().is_some_and(|(_, arrival)| arrival.earliest < time)
+    }
+
+    /// Returns the monotonic time from which input is lost if the stream is closed now.
+    pub(crate) fn find_loss_start(&self) -> Option<u64> {
+        let log = &mut *self.log.lock();
+        self.take_sample(log);
+        (log.find_unexecuted().map(|arrival| arrival.earliest))
+            .or(log.blocked_time.map(|_| log.growth_time))
+            .or((self.count_unread_bytes() > 0).then_some(log.sample_time))
+    }
+}
+
+/// Returns whether `descriptor` became readable within `timeout`.
+pub(crate) fn poll_readable(descriptor: &impl std::os::fd::AsFd, timeout: Option<Duration>) -> io::Result<bool> {
+    let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+    let poll = || rustix::event::poll(&mut [PollFd::new(descriptor, PollFlags::IN)], timeout.as_ref());
+    Ok(rustix::io::retry_on_intr(poll)? > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INTERVAL_NS: u64 = SAMPLE_INTERVAL.as_nanos() as u64;
+
+    /// Returns the byte count and the first and last sample index of each arrival.
+    fn list_arrivals(samples: &[u64]) -> Vec<[u64; 3]> {
+        let mut log = ArrivalLog::default();
+        for (index, unread_bytes) in (0..).zip(samples) {
+            log.add_sample(*unread_bytes, index * INTERVAL_NS, index * INTERVAL_NS);
+        }
+        log.unread.iter().map(|(count, it)| [*count, it.earliest / INTERVAL_NS, it.latest / INTERVAL_NS]).collect()
+    }
+
+    #[test]
+    fn dates_bytes_between_two_samples() {
+        assert_eq!(list_arrivals(&[vec![0, 0], vec![10; 50], vec![30]].concat()), [[10, 1, 2], [20, 51, 52]]);
+    }
+
+    #[test]
+    fn dates_a_write_that_was_blocked_for_long_from_when_the_stream_filled() {
+        let list_after = |count| list_arrivals(&[vec![0, 0], vec![8192; count], vec![8200]].concat());
+        assert_eq!(list_after(10)[1], [8, 11, 12]);
+        assert_eq!(list_after(50)[1], [8, 1, 52]);
+    }
+}
