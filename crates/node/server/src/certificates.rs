@@ -145,7 +145,6 @@ fn build_authority_parameters(name: &str) -> CertificateParams {
 }
 
 #[cfg(test)]
-#[expect(clippy::disallowed_methods, reason = "OpenSSL reads real files")]
 mod tests {
     use base64::prelude::{BASE64_STANDARD, Engine};
     use cbb_control_state::Fleet;
