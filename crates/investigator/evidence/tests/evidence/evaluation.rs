@@ -1,6 +1,4 @@
-use cbb_evidence::{
-    Answer, Circle, CitationStatus, DefectRecord, Placement, Reason, RelationKind, Selection, format_time,
-};
+use cbb_evidence::{Answer, Circle, CitationStatus, Placement, Reason, RelationKind, Selection, format_time};
 use cbb_format::system::SystemEvent;
 use cbb_format::{FindingKind, Hash, StreamClass, Token};
 use serde_json::json;
