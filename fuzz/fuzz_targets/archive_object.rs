@@ -11,7 +11,7 @@ use cbb_format::{FormatError, RobotId, StoredRecord};
 use cbb_fuzz::store::{open_store, read_all_streams};
 use cbb_fuzz::{block_on, join_parts, split_parts};
 use cbb_platform::MemoryFileSystem;
-use cbb_storage::cold::{ColdError, ColdTier, Extent, ObjectBuilder, ObjectName};
+use cbb_storage::cold::{ColdError, ColdTier, Extent, ImportBatch, ObjectBuilder, ObjectName};
 use cbb_storage::testing::TestChain;
 use cbb_storage::{DamageReport, StoreError};
 
@@ -27,6 +27,10 @@ impl ColdTier for SingleObjectTier {
     async fn read_bytes(&self, _: &ObjectName, range: Range<u64>) -> Result<Bytes, ColdError> {
         let bytes = self.0.get(range.start as usize..range.end as usize);
         bytes.map(|bytes| self.0.slice_ref(bytes)).ok_or_else(|| ColdError::Damaged("range is out of bounds".into()))
+    }
+
+    async fn has_object(&self, _: &ObjectName) -> Result<bool, StoreError> {
+        Ok(true)
     }
 
     fn decode_block(&self, bytes: &Bytes) -> Result<Vec<StoredRecord>, FormatError> {
@@ -75,7 +79,8 @@ fn check_input(input: &[u8]) -> Option<()> {
     block_on(async {
         let store = open_store(&MemoryFileSystem::default()).await?;
         store.attach_cold_tier(Arc::downgrade(&tier));
-        store.import_extents(extents.clone(), store.get_import_checkpoint()).await.ok()?;
+        let batch = ImportBatch { extents: extents.clone(), ..ImportBatch::default() };
+        store.import_extents(batch, store.get_import_checkpoint()).await.ok()?;
         for extent in &extents {
             _ = store.scrub_extent(extent).await;
         }
