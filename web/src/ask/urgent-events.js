@@ -2,6 +2,7 @@
 
 import { postJson } from "../core/api.js";
 import { Flag, formatEventLink, labelEvent } from "../core/events.js";
+import { formatCount } from "../core/format.js";
 import { DAY_MS, formatRfc3339, HOUR_MS, SiteClock } from "../core/time.js";
 import { AsyncRegion } from "../ui/async-region.js";
 import { tags } from "../ui/dom.js";
@@ -35,10 +36,20 @@ async function renderList(site, dayCount, signal) {
       a({ class: "event-row", href: formatEventLink(site.name, event) }, span({ class: "urgent-mark" }), contents),
     );
   });
-  if (items.length === 0 && !result.timed_out) {
+  // No robot is sealed past the present, which hides nothing that has reached the recorder.
+  const robotCount = result.possibly_incomplete.filter(({ reason }) => reason !== "not_sealed").length;
+  const warnings = [
+    result.timed_out && "The search timed out; there may be more.",
+    robotCount > 0 && `The record of ${formatCount(robotCount, "robot")} is incomplete; there may be more.`,
+  ].filter(Boolean);
+  if (items.length === 0 && warnings.length === 0) {
     return renderState("No urgent events", "None has reached the recorder in this period.");
   }
-  return [ul(items), result.timed_out && p({ class: "callout warning" }, "The search timed out; there may be more.")];
+  return [
+    ul(items),
+    result.truncated && p({ class: "hint" }, `These are only the latest ${EVENT_LIMIT}.`),
+    warnings.length > 0 && p({ class: "callout warning" }, warnings.join(" ")),
+  ];
 }
 
 /**

@@ -40,7 +40,7 @@
  * @property {number | null} [delay_max_ns]
  *
  * @typedef {{robot: string, type: string, count: number, earliest: string, last_event: string}} Fold
- * @typedef {{events: EventRow[], folded: Fold[], truncated: boolean}} Ancestors
+ * @typedef {{events: EventRow[], folded: Fold[], search_complete: boolean, truncated: boolean}} Ancestors
  */
 
 /**
@@ -97,7 +97,7 @@
  * @property {boolean} truncated
  * @property {boolean} timed_out
  * @property {string[]} unknown_types
- * @property {{robot: string}[]} possibly_incomplete
+ * @property {{robot: string, reason: string}[]} possibly_incomplete
  */
 
 /**

@@ -46,10 +46,14 @@ function renderFold(incident, fold, parentSignal) {
  */
 async function renderList(incident, request, signal) {
   /** @type {Ancestors} */
-  const { events, folded, truncated } = await postJson("explain", { ...request, limit: ANCESTOR_LIMIT }, signal);
+  const ancestors = await postJson("explain", { ...request, limit: ANCESTOR_LIMIT }, signal);
+  const { events, folded, truncated } = ancestors;
+  const caveat =
+    !ancestors.search_complete &&
+    p({ class: "callout warning" }, "Causes may be missing: not every earlier or cited event could be read.");
   if (events.length === 1) {
     const noun = request.since || request.types.length > 0 ? "such event" : "earlier event";
-    return p({ class: "muted" }, `No ${noun} is known to have led to this one.`);
+    return [p({ class: "muted" }, `No ${noun} is known to have led to this one.`), caveat];
   }
   const renderRow = createRowRenderer(incident);
   const rows = events.slice(0, -1).reverse();
@@ -64,7 +68,7 @@ async function renderList(incident, request, signal) {
   const folds = folded.map((fold) => renderFold(incident, fold, signal));
   const note =
     truncated && p({ class: "hint" }, "There can be more. Choose a period or a type, or select one of these.");
-  return [ul({ "aria-label": "What led to it" }, items, folds), note];
+  return [ul({ "aria-label": "What led to it" }, items, folds), note, caveat];
 }
 
 /** @type {WeakMap<AbortSignal, {element: HTMLElement, region: AsyncRegion}>} */
