@@ -1,0 +1,1 @@
+"""Starts and drives the real processes of each case."""
