@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use cbb_control_state::placement::{ClusterHealth, choose_voters};
-use cbb_control_state::{CommandError, ControlState};
+use cbb_control_state::{CommandError, ControlState, RESTORE_GAP};
 use cbb_format::NodeId;
 use cbb_platform::Platform;
 use openraft::Membership;
@@ -18,9 +18,6 @@ use crate::raft::{LogId, StoredMembership, Vote};
 
 /// The nonexistent node that is named as the leader of a term without an election, such as that of the first snapshot.
 pub(crate) const NO_LEADER: NodeId = NodeId(0);
-/// How far a restore advances the version and the term: beyond what the lost cluster can have
-/// reached since the backup, so that no epoch or log id is ever reused.
-const RESTORE_GAP: u64 = 1 << 32;
 
 /// Writes `state` to `directory` as the start of a new cluster. Call it with the same state for each
 /// founding node; a node whose directory stays empty fetches the state from the others.
@@ -40,9 +37,7 @@ pub async fn restore_directory(
     state: &ControlState,
 ) -> Result<u64, ControlError> {
     let mut state = state.clone();
-    // The wall clock separates two restores of one backup; it counts seconds and so stays small.
-    let seconds = platform.clock.get_wall_time().max(0) as u64 / 1_000_000_000;
-    state.version = (state.version + RESTORE_GAP).max(seconds << 16);
+    state.version += RESTORE_GAP;
     let version = state.version;
     write_first_snapshot(platform, directory, state, version).await?;
     Ok(version)

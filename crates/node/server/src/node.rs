@@ -205,6 +205,7 @@ impl Node {
         let awaits_voters = status.has_sole_voter && live_nodes.count() >= 3;
         status.can_vote
             && !awaits_voters
+            && self.history.state_archiver.has_recovered_superseded_states.load(std::sync::atomic::Ordering::Relaxed)
             && status.leader.is_some()
             && self.audit.count_missing_chains().is_some()
             && self.replica.get_status().recovering_shards.is_empty()

@@ -88,7 +88,6 @@ impl NodeKeys {
 }
 
 pub(super) fn register_handler(node: &Arc<Node>) {
-    super::archived_state::start(node);
     super::register(node, |node, ReadKeys| async move {
         let identity = node.identity.get();
         Ok(NodeKeys { key_seed: identity.key_seed, other_key_seeds: identity.other_key_seeds.clone() })

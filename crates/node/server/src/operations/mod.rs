@@ -19,6 +19,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     stop_check::register_handlers(node);
     backup::register_handler(node);
     key_rotation::start(node);
+    archived_state::start(node);
     if node.history.archive.is_shared() {
         node.tasks.spawn(archived_state::archive_changes(Arc::downgrade(node)));
     }
