@@ -151,6 +151,7 @@ impl Search {
         let outer = Selection { zones: Vec::new(), near: None, ..answer.get_header().selection.clone() };
         self.selections[0].check_inside(&outer).map_err(|error| QueryError::InvalidInput(error.to_string()))?;
         let Selection { zones, near, .. } = self.selections[0].clone();
+        answer.check_zone_names(&zones).map_err(|error| QueryError::InvalidInput(error.to_string()))?;
         let is_in_area = Selection { zones, near, ..outer }.check_inside(&answer.get_header().selection).is_ok();
         let summary = answer.get_summary();
         let is_omitted = |robot: &&String| {
