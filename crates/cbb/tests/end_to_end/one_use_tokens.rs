@@ -18,8 +18,11 @@ async fn post_json(cluster: &TestCluster, path: &str, token: &str, body: Value) 
     send_request(get_loopback_address(cluster, 0), Method::POST, path, token, &body.to_string()).await
 }
 
-async fn list_denied_routes(cluster: &TestCluster) -> Vec<Value> {
-    let audit = cluster.run("audit --action access.denied --format json").await.parse_json();
+async fn list_denied_routes(cluster: &TestCluster, expected_unreachable_nodes: &[&str]) -> Vec<Value> {
+    let output = cluster.run("audit --action access.denied --format json").await;
+    assert_eq!(output.status, if expected_unreachable_nodes.is_empty() { 0 } else { 3 }, "{output:#?}");
+    let audit: Value = serde_json::from_str(&output.stdout).unwrap();
+    assert_eq!(audit["unreachable_nodes"], json!(expected_unreachable_nodes));
     audit["entries"].as_array().unwrap().iter().map(|entry| entry["details"]["route"].clone()).collect()
 }
 
@@ -43,7 +46,7 @@ async fn spent_join_token_repeats_only_the_same_join_for_the_holder_of_the_key()
     assert_eq!(join("rack", &other_key).await, (409, false));
     assert_eq!(join("other-rack", &key).await, (409, false));
     assert_eq!(join("rack", &key).await, (200, true));
-    assert_eq!(list_denied_routes(&cluster).await, ["POST /v1/join"; 2]);
+    assert_eq!(list_denied_routes(&cluster, &["new"]).await, ["POST /v1/join"; 2]);
     assert!(!cluster.run("audit --format json").await.stdout.contains("signature"));
 }
 
@@ -61,7 +64,7 @@ async fn enrollment_token_adds_no_chain_to_a_registered_key() {
     assert_eq!(first_response.0, 200);
     assert_eq!([enroll(&token, "bb").await.0, enroll(&unspent_token, "cc").await.0], [409; 2]);
     assert_eq!(enroll(&token, "aa").await, first_response);
-    assert_eq!(list_denied_routes(&cluster).await, ["POST /v1/enrollment"]);
+    assert_eq!(list_denied_routes(&cluster, &[]).await, ["POST /v1/enrollment"]);
 }
 
 #[tokio::test]
@@ -84,5 +87,8 @@ async fn refusals_of_a_wrong_kind_of_token_and_of_a_hidden_finding_are_audited()
     assert_eq!(annotate(token.trim()).await, 404);
     assert_eq!(post_json(&cluster, "/v1/join", token.trim(), json!({})).await.0, 403);
     assert_eq!(post_json(&cluster, "/v1/query", &join_token, json!({})).await.0, 401);
-    assert_eq!(list_denied_routes(&cluster).await, ["POST /v1/findings/annotate", "POST /v1/join", "POST /v1/query"]);
+    assert_eq!(
+        list_denied_routes(&cluster, &[]).await,
+        ["POST /v1/findings/annotate", "POST /v1/join", "POST /v1/query"]
+    );
 }

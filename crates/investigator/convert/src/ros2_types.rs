@@ -37,7 +37,7 @@ impl TypeRegistry {
             let known = self.layouts.entry(schema.name.clone()).or_insert_with(|| schema.data.to_vec());
             return (*known == *schema.data).then_some(schema);
         }
-        let root = shorten_name(&schema.name)?;
+        let root = shorten_name(&schema.name).or_else(|| is_identifier(&schema.name).then(|| schema.name.clone()))?;
         let (sections, mut renamed) = (parse_sections(&root, str::from_utf8(&schema.data).ok()?)?, BTreeMap::new());
         self.register_type(&root, &sections, &mut renamed, 0)?;
         if renamed.len() == sections.len() && renamed.iter().all(|(original, (name, _))| original == name) {
@@ -62,7 +62,7 @@ impl TypeRegistry {
         }
         // A reader can know a standard type that the definition omits.
         let Some(members) = sections.get(original) else { return Some(original.into()) };
-        let (package, _) = original.split_once('/').filter(|_| depth < MAX_TYPE_DEPTH)?;
+        let package = original.split('/').next().filter(|_| depth < MAX_TYPE_DEPTH)?;
         let (mut layout, mut text) = (String::new(), String::new());
         for Member { base_type, bounds, name, value } in members {
             let base_type = if PRIMITIVE_TYPES.split(' ').any(|primitive| primitive == *base_type) {
@@ -92,7 +92,7 @@ fn is_identifier_character(character: char) -> bool {
     character.is_ascii_alphanumeric() || character == '_'
 }
 
-/// Returns a valid type name without its `/msg`.
+/// Returns a valid type name that has a package, without its `/msg`.
 fn shorten_name(name: &str) -> Option<String> {
     (name.contains('/') && name.split('/').all(is_identifier)).then(|| name.replacen("/msg/", "/", 1))
 }
