@@ -1152,6 +1152,9 @@ class Anchor(NamedTuple):
     interval: Interval
     is_proven: bool = False
 
+    def is_beacon(self) -> bool:
+        return self.is_proven and self.interval.earliest != MIN
+
     def carry_to(self, monotonic_time: int) -> Interval:
         elapsed = min(monotonic_time, MAX) - min(self.monotonic_time, MAX)
         (earliest, latest), drift = self.interval, compute_drift(elapsed)
@@ -1175,10 +1178,17 @@ def decode_anchors(entry: Entry, node_keys: list[bytes]) -> list[Anchor]:
     ]
 
 
-def attach_anchors(robot: Robot, node_keys: list[bytes]) -> None:
+def widen_estimate(estimate: Interval) -> Interval:
+    margin = abs(estimate.latest - estimate.earliest) // 100 + 1000
+    return Interval(
+        saturate_time(estimate.earliest - margin), saturate_time(estimate.latest + margin)
+    )
+
+
+def attach_anchors(robot: Robot, header: Header) -> None:
     for entry in robot.entries.values():
         if entry.type == "cbb.anchor":
-            entry.anchors += decode_anchors(entry, node_keys)
+            entry.anchors += decode_anchors(entry, header.node_keys)
     for segment in robot.segments:
         for entry, time in segment.get_receipts():
             receipt = Anchor(entry.monotonic_time, Interval(latest=time), is_proven=True)
@@ -1188,8 +1198,9 @@ def attach_anchors(robot: Robot, node_keys: list[bytes]) -> None:
         last_entry = run.segments[0].entries[-1]
         if run.segments[0].stated_class != UNSEALED and last_entry not in continued:
             for seal in run.get_end_seals():
-                if seal.time_estimate:
-                    last_entry.anchors.append(Anchor(seal.monotonic_time, seal.time_estimate))
+                if estimate := seal.time_estimate:
+                    bounds = widen_estimate(estimate) if header.version > 2 else estimate
+                    last_entry.anchors.append(Anchor(seal.monotonic_time, bounds))
 
 
 @dataclass
@@ -1206,11 +1217,18 @@ class Boot:
         self.intervals = [Interval(*sorted(bounds)) for bounds in self.proven_bounds]
         self.basis = "proven"
 
-    def carry_anchors(self, backwards: bool) -> None:
+    def carry_anchors(self, backwards: bool, is_local: bool = False) -> None:
         lower = upper = Anchor(0, Interval())
         for index in sorted(range(len(self.entries)), reverse=backwards):
             now = self.entries[index].monotonic_time
-            for anchor in sorted(self.entries[index].anchors, reverse=backwards):
+            anchors = self.entries[index].anchors
+            if is_local:
+                anchors = [it for it in anchors if not it.is_proven or it.is_beacon()]
+            if is_local and any(anchor.is_beacon() for anchor in anchors):
+                carried = Interval(lower.carry_to(now).earliest, upper.carry_to(now).latest)
+                self.intervals[index] = self.intervals[index].intersect(carried)
+                lower = upper = Anchor(0, Interval())
+            for anchor in sorted(anchors, reverse=backwards):
                 if anchor.carry_to(now).earliest > lower.carry_to(now).earliest:
                     lower = anchor
                 if anchor.carry_to(now).latest < upper.carry_to(now).latest:
@@ -1239,7 +1257,11 @@ class Boot:
         self.carry_anchors(backwards=False)
         self.carry_anchors(backwards=True)
         has_lower_anchor = self.has_lower_anchor()
-        if not has_lower_anchor and header.version > 1:
+        if has_lower_anchor and header.version > 2 and not self.has_empty_interval():
+            self.intervals = list(self.proven_bounds)
+            self.carry_anchors(backwards=False, is_local=True)
+            self.carry_anchors(backwards=True, is_local=True)
+        elif not has_lower_anchor and header.version > 1:
             self.basis = "unanchored"
         elif not has_lower_anchor and self.intervals[0].latest != MAX:
             self.basis = "wall_clock"
@@ -1986,7 +2008,7 @@ def assess_robot(robot: Robot, header: Header) -> None:
     """Apply steps 2 to 4 to `robot`."""
     link_entries(robot, header.version)
     robot.ordered_chains = order_chains(robot, header.version)
-    attach_anchors(robot, header.node_keys)
+    attach_anchors(robot, header)
     for branch in robot.branches:
         assign_times(branch, robot.record, header)
     site_windows = get_service_windows(robot, header)

@@ -22,6 +22,9 @@ pub struct ClockPolicy {
     /// Whether a wall clock dates a boot without an anchor. Such bounds can be wrong, so they serve only to
     /// check a version 1 bundle, and to choose among entries that are too many to list.
     pub trusts_wall_clock: bool,
+    /// Whether every anchor of a boot bounds all of its entries, as before version 3 of the bundle. Otherwise only
+    /// the anchor entries next to an entry do, so that its bounds do not depend on how much of the chain is loaded.
+    pub carries_distant_anchors: bool,
 }
 
 impl ClockPolicy {
@@ -35,7 +38,18 @@ impl ClockPolicy {
             wall_error_ns,
             earliest_plausible_time: enrolled_at,
             trusts_wall_clock: false,
+            carries_distant_anchors: false,
         }
+    }
+
+    /// Returns the bounds that a seal's time `estimate` gives. They are widened beyond those of the anchor
+    /// entry from which the robot derived them, so that they matter only if that entry is missing.
+    pub fn convert_seal_estimate(&self, estimate: Interval) -> Interval {
+        if self.carries_distant_anchors {
+            return estimate;
+        }
+        let margin = (estimate.latest.abs_diff(estimate.earliest) / 100 + 1000) as i64;
+        Interval::new(estimate.earliest.saturating_sub(margin), estimate.latest.saturating_add(margin))
     }
 
     /// Returns the bound on the error of a monotonic clock that advanced by `elapsed_ns`.
@@ -102,6 +116,10 @@ impl Anchor {
     /// The robot measured `interval` at `monotonic_time`, in the boot of the entry at `index`.
     pub fn from_measurement(index: usize, monotonic_time: i64, interval: Interval) -> Self {
         Self { index, monotonic_time, interval, is_proven: false, first_boot: None }
+    }
+
+    fn is_beacon(&self) -> bool {
+        self.is_proven && self.interval.earliest != i64::MIN
     }
 
     /// Every boot from `first_boot` to that of the entry at `index` read one monotonic clock.
@@ -231,14 +249,14 @@ impl Boot<'_> {
         if !self.entries.is_sorted_by_key(|entry| entry.monotonic_time) {
             return Err(AnomalyCause::MonotonicClock);
         }
-        let indexes = 0..self.entries.len();
-        self.carry_anchors(indexes.clone(), self.anchors.iter(), times);
-        self.carry_anchors(indexes.rev(), self.anchors.iter().rev(), times);
-        if times.iter().any(|time| time.interval.is_empty()) {
-            return Err(AnomalyCause::MonotonicClock);
-        }
+        self.apply_anchors(self.anchors.iter(), false, times)?;
         if self.anchors.iter().any(|anchor| anchor.interval.earliest != i64::MIN) {
-            return Ok(());
+            if self.policy.carries_distant_anchors {
+                return Ok(());
+            }
+            // A query loads any number of the distant anchors and the receipts, so they only check the clock.
+            times.iter_mut().for_each(|time| time.interval = time.proven);
+            return self.apply_anchors(self.anchors.iter().filter(|it| !it.is_proven || it.is_beacon()), true, times);
         }
         if !self.policy.trusts_wall_clock {
             times.iter_mut().for_each(|time| time.basis = TimeBasis::Unanchored);
@@ -248,11 +266,25 @@ impl Boot<'_> {
         if times[0].interval.latest == i64::MAX { Ok(()) } else { self.apply_wall_clock(times) }
     }
 
+    /// Narrows `times` by `anchors`, in both directions. If `is_local`, none is carried past an anchor entry.
+    fn apply_anchors<'a>(
+        &self,
+        anchors: impl DoubleEndedIterator<Item = &'a Anchor> + Clone,
+        is_local: bool,
+        times: &mut [EntryTime],
+    ) -> Result<(), AnomalyCause> {
+        let indexes = 0..self.entries.len();
+        self.carry_anchors(indexes.clone(), anchors.clone(), is_local, times);
+        self.carry_anchors(indexes.rev(), anchors.rev(), is_local, times);
+        if times.iter().any(|time| time.interval.is_empty()) { Err(AnomalyCause::MonotonicClock) } else { Ok(()) }
+    }
+
     /// Carries the tightest lower and upper anchor seen so far in the direction of `indexes`.
     fn carry_anchors<'a>(
         &self,
         indexes: impl Iterator<Item = usize>,
-        anchors: impl Iterator<Item = &'a Anchor>,
+        anchors: impl Iterator<Item = &'a Anchor> + Clone,
+        is_local: bool,
         times: &mut [EntryTime],
     ) {
         let mut anchors = anchors.peekable();
@@ -265,7 +297,15 @@ impl Boot<'_> {
                 lower.map_or(i64::MIN, |anchor| carry(anchor).earliest),
                 upper.map_or(i64::MAX, |anchor| carry(anchor).latest),
             );
-            while let Some(anchor) = anchors.next_if(|anchor| anchor.index == self.start + index) {
+            times[index].interval = times[index].interval.intersect(bounds);
+            let is_own = |anchor: &&Anchor| anchor.index == self.start + index;
+            if is_local
+                && anchors.peek().is_some_and(is_own)
+                && anchors.clone().take_while(is_own).any(Anchor::is_beacon)
+            {
+                (lower, upper, bounds) = (None, None, Interval::UNBOUNDED);
+            }
+            while let Some(anchor) = anchors.next_if(is_own) {
                 let carried = carry(anchor);
                 if carried.earliest > bounds.earliest {
                     lower = Some(anchor);

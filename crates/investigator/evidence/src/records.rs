@@ -138,8 +138,11 @@ impl RobotRecord {
     /// Returns the assumptions about this robot's clocks under `header`.
     pub fn get_clock_policy(&self, header: &EvidenceHeader) -> ClockPolicy {
         let enrolled_at = self.placements.first().map_or(i64::MIN, |placement| placement.from);
-        let trusts_wall_clock = header.version == BundleVersion::V1;
-        ClockPolicy { trusts_wall_clock, ..ClockPolicy::new(header.site.clock_error_bound_ns, enrolled_at) }
+        ClockPolicy {
+            trusts_wall_clock: header.version == BundleVersion::V1,
+            carries_distant_anchors: header.version < BundleVersion::V3,
+            ..ClockPolicy::new(header.site.clock_error_bound_ns, enrolled_at)
+        }
     }
 }
 

@@ -17,7 +17,7 @@ pub(crate) fn estimate_branch_times(
     skipped: &[(ChainId, SkippedEntries)],
     policy: &ClockPolicy,
 ) {
-    let anchors = collect_anchors(branches, segments);
+    let anchors = collect_anchors(branches, segments, policy);
     for branch_index in 0..branches.len() {
         let branch = &branches[branch_index];
         branches[branch_index].timeline = match branch.parent {
@@ -31,7 +31,7 @@ pub(crate) fn estimate_branch_times(
 }
 
 /// Returns the anchors of each branch, sorted by index.
-fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<SpillVec<Anchor>> {
+fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment], policy: &ClockPolicy) -> Vec<SpillVec<Anchor>> {
     let mut anchors = vec![SpillVec::new(); branches.len()];
     let without_final_seal = Vec::from_iter(segments.iter().filter(|loaded| loaded.segment.get_final_seal().is_none()));
     for loaded in segments {
@@ -69,7 +69,8 @@ fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<Spill
             if branches[branch].entries.get(index + 1).is_none_or(|next| !next.is_linked)
                 && !without_final_seal.iter().any(continues_run)
             {
-                anchors[branch].push(Anchor::from_measurement(index, monotonic_time, estimate.into()));
+                let bounds = policy.convert_seal_estimate(estimate.into());
+                anchors[branch].push(Anchor::from_measurement(index, monotonic_time, bounds));
             }
         }
     }

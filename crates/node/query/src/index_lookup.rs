@@ -369,10 +369,12 @@ fn look_up_window(
         };
     }
     let (pose_ranges, pose_entries) = poses.list_ranges(&parts, narrowest.bracketed.clone(), is_read);
-    pose_ranges
-        .into_iter()
-        .chain(index.find_anchors(pose_entries.get_ranges())?)
-        .for_each(|range| needed.insert(range));
+    let bracketed = &parts[narrowest.bracketed.clone()];
+    let ends = bracketed.first().zip(bracketed.last());
+    let span =
+        ends.map(|(first, last)| SequenceRange::new(start, first.range.sequences.last.max(last.range.sequences.last)));
+    let anchors = [index.find_anchors(span.as_slice())?, index.find_anchors(pose_entries.get_ranges())?];
+    pose_ranges.into_iter().chain(anchors.concat()).for_each(|range| needed.insert(range));
     let has_loss = !losses.is_empty();
     losses.into_iter().for_each(|range| needed.insert(range));
     if needs_window && subject.needs_genesis {

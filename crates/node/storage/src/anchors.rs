@@ -8,21 +8,53 @@ use cbb_format::{SequenceRange, StreamKey, Summary, SummaryFlags, Timestamp};
 use crate::index::{Node, Order, Search};
 use crate::{SearchInterrupt, Store, StoreError, StreamIndex};
 
+/// The most restarts that are read on one side of an entry, to date it.
+const MAX_BOOT_ENDS: usize = 256;
+
+fn is_tombstone(block: &Node) -> bool {
+    block.get_summary().flags.intersects(SummaryFlags::EXPIRED)
+}
+
 impl StreamIndex<'_> {
-    /// Returns anchor entries that date the ascending `ranges`, with one of each of their boots that has
-    /// any. Without it, the entries of that boot would be dated by a wall clock that may be wrong.
-    pub fn find_anchors(&self, mut ranges: &[SequenceRange]) -> Result<Vec<SequenceRange>, SearchInterrupt> {
-        let mut anchors = Vec::new();
-        while let [first, rest @ ..] = ranges {
-            let later = SequenceRange::new(first.first, SequenceRange::ALL.last);
-            let restart = self.find_first_block(later, |summary| summary.flags.intersects(SummaryFlags::BOOT))?;
-            let boot_end = restart.map_or(u64::MAX, |block| block.range.sequences.first);
-            let same_boot_count = rest.partition_point(|range| range.last < boot_end);
-            let adjacent = self.find_adjacent_anchors(SequenceRange::new(first.first, ranges[same_boot_count].last))?;
-            anchors.extend(adjacent.into_iter().flatten().map(|sequence| SequenceRange::new(sequence, sequence)));
-            ranges = &rest[same_boot_count..];
+    /// Returns the other entries on which the time bounds of the ascending `ranges` depend: two anchor entries on
+    /// each side of each range, and the ends of the boots between those. The second anchor bounds the first one's entry.
+    pub fn find_anchors(&self, ranges: &[SequenceRange]) -> Result<Vec<SequenceRange>, SearchInterrupt> {
+        let (mut entries, mut next_anchor) = (Vec::new(), None);
+        for range in ranges {
+            if next_anchor.is_some_and(|sequence| range.last < sequence) {
+                continue;
+            }
+            let inner = self.find_adjacent_anchors(*range)?;
+            let earlier = inner[0].and_then(|it| it.checked_sub(1)).map(|last| SequenceRange::new(0, last));
+            let later = inner[1].map(|it| SequenceRange::new(it + 1, SequenceRange::ALL.last));
+            let first = earlier.map(|it| self.find_anchor(it, Order::Descending)).transpose()?.flatten();
+            let last = later.map(|it| self.find_anchor(it, Order::Ascending)).transpose()?.flatten();
+            let before = SequenceRange::new(first.unwrap_or(0), range.first);
+            let after = SequenceRange::new(range.last, last.unwrap_or(SequenceRange::ALL.last));
+            let boot_ends =
+                [self.find_boot_ends(before, Order::Descending)?, self.find_boot_ends(after, Order::Ascending)?]
+                    .concat();
+            // The entry that names the boots with the same clock precedes a boot's first anchor.
+            let margin = u64::from(!boot_ends.is_empty());
+            let anchors = [first, inner[0], inner[1], last].into_iter().flatten();
+            entries.extend(anchors.map(|sequence| SequenceRange::new(sequence.saturating_sub(margin), sequence)));
+            entries.extend(boot_ends);
+            next_anchor = Some(inner[1].unwrap_or(u64::MAX));
         }
-        Ok(anchors)
+        Ok(entries)
+    }
+
+    /// Returns the parts of `sequences` in which a boot starts, each with the entry before it.
+    fn find_boot_ends(&self, sequences: SequenceRange, order: Order) -> Result<Vec<SequenceRange>, SearchInterrupt> {
+        let mut ends = Vec::new();
+        let has_boot = |node: &Node| node.get_summary().flags.intersects(SummaryFlags::BOOT);
+        self.0.visit(sequences, order, has_boot, |node| {
+            let SequenceRange { first, last } = node.get_sequences();
+            let end = SequenceRange::new(first.saturating_sub(1), last).intersect(&sequences);
+            ends.extend(end.filter(|_| !is_tombstone(&node)));
+            if ends.len() < MAX_BOOT_ENDS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(ends)
     }
 
     /// Returns the sequences of the last anchor entry before `sequences` and the first one after.
@@ -37,7 +69,7 @@ impl StreamIndex<'_> {
         let has_anchor = |node: &Node| node.get_times().latest_beacon > Timestamp::MIN;
         self.0.visit(sequences, order, has_anchor, |node| {
             let anchors = node.get_summary().anchors.iter().map(|anchor| anchor.sequence);
-            let mut anchors = anchors.filter(|&sequence| sequences.contains(sequence));
+            let mut anchors = anchors.filter(|&sequence| sequences.contains(sequence) && !is_tombstone(&node));
             found = if order == Order::Ascending { anchors.next() } else { anchors.next_back() };
             if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;

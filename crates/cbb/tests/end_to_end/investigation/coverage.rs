@@ -46,7 +46,8 @@ async fn names_an_unanchored_boot_that_is_too_large_to_list() {
     record_with(&cluster, "cart", "", &[]).await;
     let selection = format!("--site plant --from {start} --to {start}");
     let answer = run_query(&cluster, &selection).await;
-    assert!(!list_reasons(&answer).is_empty() && list_reasons(&answer).iter().all(|row| row == "cart time_unknown"));
+    let reasons = list_reasons(&answer);
+    assert!(!reasons.is_empty() && reasons.iter().all(|row| row == "cart time_unknown"), "{reasons:?}");
     // An export rounds outward to the log's leaves, which can span the whole boot.
     cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
     let offline = cluster.run(&format!("query {OFFLINE} --format json")).await.parse_json();

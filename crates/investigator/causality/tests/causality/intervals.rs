@@ -5,8 +5,13 @@ use rand::rngs::StdRng;
 use crate::{SECOND, check_seeds};
 
 const START: i64 = 1_800_000_000 * SECOND;
-const POLICY: ClockPolicy =
-    ClockPolicy { drift_ppm: 200, wall_error_ns: 2 * SECOND, earliest_plausible_time: START, trusts_wall_clock: false };
+const POLICY: ClockPolicy = ClockPolicy {
+    drift_ppm: 200,
+    wall_error_ns: 2 * SECOND,
+    earliest_plausible_time: START,
+    trusts_wall_clock: false,
+    carries_distant_anchors: false,
+};
 
 #[derive(Default)]
 struct History {
@@ -61,14 +66,59 @@ fn generate_history(random: &mut StdRng, is_faulty: bool) -> History {
 
 #[test]
 fn intervals_contain_true_time_and_are_as_tight_as_every_anchor() {
+    check_tightness(ClockPolicy { carries_distant_anchors: true, ..POLICY }, |_, _, _| true);
+}
+
+#[test]
+fn intervals_contain_true_time_and_are_as_tight_as_the_adjacent_anchor_entries() {
+    check_tightness(POLICY, |anchors, anchor, index| {
+        let between = anchor.index.min(index) + 1..anchor.index.max(index);
+        anchor.interval.earliest != i64::MIN && !list_anchor_entries(anchors).iter().any(|it| between.contains(it))
+    });
+}
+
+fn list_anchor_entries(anchors: &[Anchor]) -> Vec<usize> {
+    anchors.iter().filter(|anchor| !anchor.is_proven).map(|anchor| anchor.index).collect()
+}
+
+#[test]
+fn interval_depends_on_two_anchor_entries_on_each_side_and_on_no_other() {
+    check_seeds(2000, |random| {
+        let (mut entries, mut anchors, mut time) = (Vec::new(), Vec::new(), 0);
+        for index in 0..200 {
+            time += if index % 10 == 0 { SECOND } else { random.random_range(1000..SECOND / 100) };
+            entries.push(ChainEntry { sequence: index as u64 + 1, monotonic_time: time, ..ChainEntry::default() });
+            let mut draw_delay = || random.random_range(0..SECOND / 10) >> random.random_range(0..8);
+            if index % 10 == 0 {
+                let interval = Interval::new(START + time - draw_delay(), START + time + draw_delay());
+                anchors.push(Anchor::from_beacon(index, time, interval.earliest));
+                anchors.push(Anchor::from_measurement(index, time, interval));
+            } else if index % 10 == 9 {
+                anchors.push(Anchor::from_receipt(index, time, START + time + draw_delay()));
+            }
+        }
+        let index = random.random_range(20..170);
+        let loaded = index / 10 * 10 - 10..index / 10 * 10 + 21;
+        let loaded_anchors = anchors.iter().filter(|anchor| loaded.contains(&anchor.index));
+        let loaded_anchors = Vec::from_iter(loaded_anchors.map(|it| Anchor { index: it.index - loaded.start, ..*it }));
+        let actual = estimate_times(&entries[loaded.clone()], &loaded_anchors, &POLICY).times[index - loaded.start];
+        assert_eq!(actual, estimate_times(&entries, &anchors, &POLICY).times[index]);
+    });
+}
+
+/// Checks that each interval is true, and within the bounds of each anchor that `applies` to the entry at an index.
+fn check_tightness(policy: ClockPolicy, applies: fn(&[Anchor], &Anchor, usize) -> bool) {
     check_seeds(2000, |random| {
         let History { true_times, entries, anchors } = generate_history(random, false);
-        let timeline = estimate_times(&entries, &anchors, &POLICY);
+        let timeline = estimate_times(&entries, &anchors, &policy);
         assert_eq!(timeline.anomalies, []);
-        for ((entry, time), true_time) in entries.iter().zip(&timeline.times).zip(true_times) {
+        for (index, ((entry, time), true_time)) in entries.iter().zip(&timeline.times).zip(true_times).enumerate() {
             assert!(time.interval.contains(true_time), "{time:?} excludes {true_time}");
             assert_eq!(time.interval.intersect(time.proven), time.interval);
-            for anchor in anchors.iter().filter(|anchor| entries[anchor.index].boot == entry.boot) {
+            for anchor in anchors
+                .iter()
+                .filter(|anchor| entries[anchor.index].boot == entry.boot && applies(&anchors, anchor, index))
+            {
                 // Drift is rounded up per millisecond, so the best anchor can differ by that rounding.
                 let carried = POLICY.carry(anchor.interval, anchor.monotonic_time, entry.monotonic_time);
                 assert!(time.interval.earliest.saturating_add(1000) >= carried.earliest);

@@ -3,6 +3,7 @@
 mod bundle;
 mod evaluation;
 mod incident;
+mod intervals;
 mod location;
 mod parts;
 mod random_fleet;

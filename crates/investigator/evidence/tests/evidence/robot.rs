@@ -62,8 +62,8 @@ pub struct Robot {
     header: Header,
     time: i64,
     boot_time: i64,
-    /// The monotonic and the true time of the latest anchor of this boot.
-    anchor: Option<(i64, i64)>,
+    /// The monotonic time of the latest anchor of this boot, and its bounds then.
+    anchor: Option<(i64, Interval)>,
     /// The first boot of the monotonic clock.
     first_boot: u32,
     builder: SegmentBuilder,
@@ -134,8 +134,7 @@ impl Robot {
     }
 
     fn estimate_time(&self) -> Option<Interval> {
-        let (monotonic_time, time) = self.anchor?;
-        let measured = Interval::new(time - MILLISECOND, time + MILLISECOND);
+        let (monotonic_time, measured) = self.anchor?;
         Some(ClockPolicy::new(0, 0).carry(measured, monotonic_time, self.get_monotonic_time(self.time)))
     }
 
@@ -225,7 +224,8 @@ impl Robot {
         if self.anchor.is_none() && self.first_boot < self.header.boot {
             self.record_system(time, &SystemEvent::Clock { first_boot: self.first_boot });
         }
-        self.anchor = Some((monotonic_time, time));
+        self.anchor =
+            Some((monotonic_time, Interval::new(node_time - MILLISECOND, time + request_delay + MILLISECOND)));
         self.record_system(time, &SystemEvent::Anchor(anchor));
         self.seal();
     }

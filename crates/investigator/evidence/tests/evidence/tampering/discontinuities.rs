@@ -174,6 +174,8 @@ impl Suite {
         self.accept("retained-values", "Retained entries from before an overflow or another chain", 0, file);
         let description = "Chains out of order, a revoked chain, expiry, an unreadable range and a missing quorum";
         self.accept("chain-coverage", description, 0, export(&evaluate_coverage()));
+        let file = export(&evaluate_all(&[crate::intervals::record_slow_anchors()], select(10_000, 14_000)));
+        self.accept("slow-anchors", "Events between slow anchors, beyond which there are tighter ones", 0, file);
     }
 }
 
