@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cbb_consensus::Control;
-use cbb_format::{ChainRange, RobotId, ShardId, SigningKey, StoredRecord, TimeInterval, Token};
+use cbb_format::{ChainRange, NodeId, RobotId, ShardId, SigningKey, StoredRecord, TimeInterval, Token};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
 use cbb_storage::Store;
@@ -100,11 +100,20 @@ impl Replica {
     /// Whether this node is the first live replica of `shard` that can write, or the first live one if none can.
     /// It does the deferred work. Two nodes can believe this at the same time, so that work must be idempotent.
     pub fn is_primary(&self, shard: ShardId) -> bool {
+        self.find_primary(shard) == Some(self.0.node_id)
+    }
+
+    /// Returns the node that this node takes for the primary of `shard`; see [`Self::is_primary`].
+    pub fn find_primary(&self, shard: ShardId) -> Option<NodeId> {
         let Context { control, node_id, .. } = &*self.0;
         let state = control.get_state();
-        let replicas = state.shards.get(shard).into_iter().flat_map(|shard| shard.replicas);
-        let live_replicas = replicas.filter(|node| control.is_node_live(*node));
-        live_replicas.min_by_key(|node| control.is_node_unwritable(*node)) == Some(*node_id)
+        let replicas = state.shards.get(shard)?.replicas;
+        // Only replicas receive each other's pings. Other nodes see that the leader has marked one down.
+        let is_unwritable = |node: &_| match replicas.contains(node_id) {
+            true => control.is_node_unwritable(*node),
+            false => state.nodes.get(*node).is_some_and(|node| node.down_since.is_some()),
+        };
+        replicas.into_iter().filter(|node| control.is_node_live(*node)).min_by_key(is_unwritable)
     }
 
     /// Returns the control state with the chains and keys that saved segments prove, and that await a Raft majority.

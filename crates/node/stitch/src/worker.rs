@@ -253,7 +253,7 @@ impl Worker {
             if let Some(stream) = find_stream(state, prefix)
                 && let Some(shard) = state.get_robot_shard(stream.robot)
             {
-                let find_primary = || shard.replicas.into_iter().find(|node| self.shared.control.is_node_live(*node));
+                let find_primary = || self.shared.replica.find_primary(shard.id);
                 if let Some(primary) = *primaries.entry(shard.id).or_insert_with(find_primary) {
                     targets_by_primary.entry(primary).or_default().push((target, stream));
                 }

@@ -55,8 +55,7 @@ impl Context {
             }
         }
         let requests = shards.into_iter().map(|(shard, ranges)| async move {
-            let primary =
-                state.shards.get(shard)?.replicas.into_iter().find(|&node| self.control.is_node_live(node))?;
+            let primary = self.replica.find_primary(shard)?;
             self.mesh.call(primary, &RequestRelog { shard, ranges }, REQUEST_TIMEOUT).await.ok()
         });
         futures::future::join_all(Vec::from_iter(requests)).await;

@@ -55,6 +55,11 @@ async fn another_replica_does_the_deferred_work_of_a_full_primary() {
         (cluster.run("status --format json").await.parse_json()["pending_citations"] == 1).then_some(())
     })
     .await;
+    run_agent(&cluster, "lift", "", "").await.assert_success();
+    wait_until("the citation is resolved", async || {
+        (cluster.run("status --format json").await.parse_json()["pending_citations"] == 0).then_some(())
+    })
+    .await;
     cluster.run("retention set --type lidar --max-age 1s").await.assert_success();
     wait_until("the payload expires", async || {
         cluster.run("retention apply").await.assert_success();
