@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use bytes::Bytes;
-use cbb_api::{ApiError, ErrorBody, Request};
+use cbb_api::{ApiError, Client, ErrorBody, Request};
 use cbb_evidence::Answer;
 use cbb_platform::Platform;
 use cbb_query::EventList;
@@ -14,7 +14,6 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::query::table::{EventTable, Rows};
-use crate::context::Context;
 use crate::destination::Destination;
 
 /// The line that closes the list of events and the document.
@@ -52,8 +51,8 @@ pub struct EventListReader {
 
 impl EventListReader {
     /// Sends `request` to the cluster.
-    pub async fn fetch(context: &Context, request: &Request) -> anyhow::Result<Self> {
-        let response = context.create_client()?.send_request(request).await?;
+    pub async fn fetch(client: &Client, request: &Request) -> anyhow::Result<Self> {
+        let response = client.send_request(request).await?;
         let chunks = stream::try_unfold(response, |mut response| async move {
             Ok(response.read_chunk().await?.map(|chunk| (chunk, response)))
         });

@@ -61,23 +61,11 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let Arguments { event, other_event, limit, at, since, date, types, no_fold, format, .. } = arguments;
     let request = ExplainRequest { event, other_event, limit, at, since, date, types, no_fold, proof: false };
-    let mut reader = match arguments.bundle.open_answer()? {
-        Some(answer) => {
-            let question = convert_question(&request, &answer.get_header().site.time_zone).map_err(BadInput::new)?;
-            let list = question.answer_from(&answer, false).map_err(BadInput::new)?;
-            EventListReader::from_answer(answer, list)
+    let write_list = async |mut reader: EventListReader, stdout: &mut Destination| {
+        let header = reader.read_header(|_| ()).await?;
+        if format == ListFormat::Json {
+            return reader.copy_json(&header, stdout).await;
         }
-        None => {
-            // Only the node knows the time zone, but bad input is refused without it.
-            convert_question(&request, "UTC").map_err(BadInput::new)?;
-            EventListReader::fetch(context, &Request::post(EXPLAIN_PATH, &request)).await?
-        }
-    };
-    let header = reader.read_header(|_| ()).await?;
-    let mut stdout = Destination::Stdout;
-    if format == ListFormat::Json {
-        reader.copy_json(&header, &mut stdout).await?;
-    } else {
         let mut table = EventTable::new(&header.get_time_zone()?)?;
         let rows = reader.read_rows(&table, &[]).await?;
         let events = table.format_rows(&rows);
@@ -85,7 +73,23 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             None => describe_ancestors(&header.parse_fields()?, &table, &events),
             Some(other) => describe_relation(&request.event, other, &header.parse_fields()?, &events),
         };
-        stdout.write_bytes(text.as_bytes())?;
+        stdout.write_bytes(text.as_bytes())
+    };
+    let mut stdout = Destination::stdout();
+    match arguments.bundle.open_answer()? {
+        Some(answer) => {
+            let question = convert_question(&request, &answer.get_header().site.time_zone).map_err(BadInput::new)?;
+            let list = question.answer_from(&answer, false).map_err(BadInput::new)?;
+            write_list(EventListReader::from_answer(answer, list), &mut stdout).await?;
+        }
+        None => {
+            // Only the node knows the time zone, but bad input is refused without it.
+            convert_question(&request, "UTC").map_err(BadInput::new)?;
+            let (client, request) = (context.create_client()?, Request::post(EXPLAIN_PATH, &request));
+            let download =
+                async |stdout: &mut _| write_list(EventListReader::fetch(&client, &request).await?, stdout).await;
+            stdout.write_with_failover(&client, download).await?;
+        }
     }
     stdout.commit()?;
     if let Some(path) = &arguments.proof {
@@ -96,10 +100,15 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
 
 async fn write_proof(context: &Context, request: ExplainRequest, path: &Path) -> CommandResult {
     let mut destination = Destination::open(Some(path))?;
-    let mut response = context.create_client()?.send_request(&Request::post(EXPLAIN_PATH, &request)).await?;
-    while let Some(chunk) = response.read_chunk().await? {
-        destination.write_bytes(&chunk)?;
-    }
+    let client = context.create_client()?;
+    let download = async |destination: &mut Destination| {
+        let mut response = client.send_request(&Request::post(EXPLAIN_PATH, &request)).await?;
+        while let Some(chunk) = response.read_chunk().await? {
+            destination.write_bytes(&chunk)?;
+        }
+        Ok(response)
+    };
+    let response = destination.write_with_failover(&client, download).await?;
     destination.commit()?;
     eprintln!("wrote {}", path.display());
     Ok(if super::export::print_log_warning(&response) { ExitStatus::Incomplete } else { ExitStatus::Success })

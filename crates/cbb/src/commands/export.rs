@@ -48,20 +48,25 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let client = context.create_client()?;
     let mut destination = Destination::open(Some(&arguments.output))?;
     let progress = destination.start_progress("gathering evidence");
-    let mut response = cbb_retrieval::start_export(&client, &request).await?;
-    let counts = ResultCounts::from_response(&response)?;
-    progress.suspend(|| warn_of_unknown_types(read_unknown_type(&response)));
-    if read_unknown_type(&response).is_some() && starts_with(&arguments.output, BUNDLE_MAGIC) {
-        let path = arguments.output.display();
-        let message =
-            format!("--output {path} is a bundle, and a --type matches nothing; correct it or name another file");
-        return Err(BadInput::new(message).into());
-    }
-    set_progress_template(&progress, "{spinner} downloading {bytes} at {bytes_per_sec}");
-    while let Some(chunk) = response.read_chunk().await? {
-        destination.write_bytes(&chunk)?;
-        progress.inc(chunk.len() as u64);
-    }
+    let download = async |destination: &mut Destination| {
+        let mut response = cbb_retrieval::start_export(&client, &request).await?;
+        let counts = ResultCounts::from_response(&response)?;
+        progress.suspend(|| warn_of_unknown_types(read_unknown_type(&response)));
+        if read_unknown_type(&response).is_some() && starts_with(&arguments.output, BUNDLE_MAGIC) {
+            let path = arguments.output.display();
+            let message =
+                format!("--output {path} is a bundle, and a --type matches nothing; correct it or name another file");
+            return Err(BadInput::new(message).into());
+        }
+        set_progress_template(&progress, "{spinner} downloading {bytes} at {bytes_per_sec}");
+        progress.set_position(0);
+        while let Some(chunk) = response.read_chunk().await? {
+            destination.write_bytes(&chunk)?;
+            progress.inc(chunk.len() as u64);
+        }
+        Ok((response, counts))
+    };
+    let (response, counts) = destination.write_with_failover(&client, download).await?;
     destination.commit()?;
     progress.finish_and_clear();
     eprintln!("wrote {} ({}): {counts}", arguments.output.display(), HumanBytes(progress.position()));

@@ -80,7 +80,33 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         timeout_seconds,
         progress: !progress.is_hidden(),
     };
-    let mut reader = match arguments.bundle.open_answer()? {
+    let show_progress = |percent: u64| {
+        set_progress_template(&progress, "{spinner} {msg} {wide_bar} {percent}%");
+        progress.set_length(100);
+        progress.set_position(percent);
+    };
+    let count_by = request.count_by.clone().unwrap_or_default();
+    let write_list = async |mut reader: EventListReader, stdout: &mut Destination| {
+        let header = reader.read_header(show_progress).await?;
+        progress.finish_and_clear();
+        let response: SearchResponse = header.parse_fields()?;
+        warn_of_unknown_types(response.unknown_types.clone());
+        if arguments.format == ListFormat::Json {
+            reader.copy_json(&header, stdout).await?;
+        } else {
+            let mut table = EventTable::new(&response.time_zone)?;
+            let sites = response.event_sites.iter().filter(|_| response.sites.len() > 1);
+            let rows = reader.read_rows(&table, &Vec::from_iter(sites.map(|site| format!("site {site}")))).await?;
+            let has_counts = print_counts(count_by.clone(), &response)?;
+            let separator = if has_counts || rows.get_count() > 0 { "\n" } else { "" };
+            stdout.write_bytes(
+                format!("{}{separator}{}", table.format_rows(&rows), describe_matches(&response)).as_bytes(),
+            )?;
+        }
+        anyhow::Ok(response)
+    };
+    let mut stdout = Destination::stdout();
+    let response = match arguments.bundle.open_answer()? {
         Some(answer) => {
             let mut selection = offline::resolve_selection(&answer, &arguments.selection)?;
             // The bundle's own area is no default here, since it would filter single events.
@@ -88,34 +114,16 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             selection.near = selection.near.filter(|_| arguments.selection.near.is_some());
             let search = convert_search(&request, vec![selection]).map_err(BadInput::new)?;
             let list = search.answer_from(&answer).map_err(BadInput::new)?;
-            EventListReader::from_answer(answer, list)
+            write_list(EventListReader::from_answer(answer, list), &mut stdout).await?
         }
         None => {
             request.selection = add_defaults(arguments.selection).to_request()?;
-            EventListReader::fetch(context, &Request::post(SEARCH_PATH, &request)).await?
+            let (client, request) = (context.create_client()?, Request::post(SEARCH_PATH, &request));
+            let download =
+                async |stdout: &mut _| write_list(EventListReader::fetch(&client, &request).await?, stdout).await;
+            stdout.write_with_failover(&client, download).await?
         }
     };
-    let show_progress = |percent: u64| {
-        set_progress_template(&progress, "{spinner} {msg} {wide_bar} {percent}%");
-        progress.set_length(100);
-        progress.set_position(percent);
-    };
-    let header = reader.read_header(show_progress).await?;
-    progress.finish_and_clear();
-    let (response, mut stdout): (SearchResponse, _) = (header.parse_fields()?, Destination::Stdout);
-    warn_of_unknown_types(response.unknown_types.clone());
-    if arguments.format == ListFormat::Json {
-        reader.copy_json(&header, &mut stdout).await?;
-    } else {
-        let mut table = EventTable::new(&response.time_zone)?;
-        let sites = response.event_sites.iter().filter(|_| response.sites.len() > 1);
-        let rows = reader.read_rows(&table, &Vec::from_iter(sites.map(|site| format!("site {site}")))).await?;
-        let has_counts = print_counts(request.count_by.unwrap_or_default(), &response)?;
-        let separator = if has_counts || rows.get_count() > 0 { "\n" } else { "" };
-        stdout.write_bytes(
-            format!("{}{separator}{}", table.format_rows(&rows), describe_matches(&response)).as_bytes(),
-        )?;
-    }
     stdout.commit()?;
     Ok(if response.timed_out { ExitStatus::Incomplete } else { ExitStatus::Success })
 }

@@ -1,7 +1,7 @@
 //! The spatial condition of a selection, and how the zones of a site's map relate to it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use cbb_format::{BoundingBox, NameHash, Pose, Summary};
 use serde::{Deserialize, Serialize};
@@ -86,9 +86,14 @@ pub struct Region<'a> {
     cache: OverlapCache,
 }
 
-/// The overlap of each selected or drawn zone with one region, by the hash of its name. Clones share it.
+/// What is known of the zones' overlaps with one region. Clones share it.
 #[derive(Clone, Debug, Default)]
-pub struct OverlapCache(Arc<OnceLock<BTreeMap<NameHash, Overlap>>>);
+pub struct OverlapCache {
+    /// The selected and the drawn zones, sorted by the hashes of their names.
+    names: Arc<OnceLock<Vec<(NameHash, String)>>>,
+    /// A zone is measured only when it is needed, since a complex map takes long.
+    overlaps: Arc<Mutex<BTreeMap<String, Overlap>>>,
+}
 
 impl Region<'_> {
     /// Uses `cache`, which only equal regions may share.
@@ -99,7 +104,7 @@ impl Region<'_> {
     /// Returns the condition on single events.
     pub fn to_event_region(&self) -> EventRegion {
         let drawn = self.maps.iter().flat_map(|(map, _)| map.0.keys());
-        let zones = self.zones.iter().chain(drawn).filter(|zone| self.measure_zone(zone) == Overlap::Whole);
+        let zones = self.zones.iter().chain(drawn).filter(|zone| self.contains_zone(zone));
         let zones = BTreeMap::from_iter(zones.map(|zone| (zone.clone(), NameHash::new(zone))));
         EventRegion { zones, circle: self.circle, polygons: self.iter_polygons().cloned().collect() }
     }
@@ -144,8 +149,34 @@ impl Region<'_> {
         self.is_drawn || !zone.is_empty()
     }
 
+    /// Returns whether [`Self::measure_zone`] is [`Overlap::Whole`], which is cheap to refute.
+    fn contains_zone(&self, zone: &str) -> bool {
+        let is_inside_by_map = |(map, selected): &(&ZoneMap, Vec<&Polygon>)| {
+            let is_inside = |polygon: &Polygon| {
+                selected.iter().any(|it| it.contains_polygon(polygon))
+                    || self.circle.is_some_and(|circle| circle.measure_overlap(polygon) == Overlap::Whole)
+            };
+            let polygons = map.get_polygons(zone);
+            !polygons.is_empty() && polygons.iter().all(is_inside)
+        };
+        self.zones.iter().any(|listed| listed == zone) || self.maps.iter().any(is_inside_by_map)
+    }
+
     /// Returns how much of `zone` is in the region.
     pub(crate) fn measure_zone(&self, zone: &str) -> Overlap {
+        let lock_overlaps = || self.cache.overlaps.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(&overlap) = lock_overlaps().get(zone) {
+            return overlap;
+        }
+        let overlap = self.compute_overlap(zone);
+        // The names that robots can report are unbounded.
+        if self.maps.iter().any(|(map, _)| map.0.contains_key(zone)) {
+            lock_overlaps().insert(zone.to_owned(), overlap);
+        }
+        overlap
+    }
+
+    fn compute_overlap(&self, zone: &str) -> Overlap {
         if self.zones.iter().any(|listed| listed == zone) {
             return Overlap::Whole;
         }
@@ -164,16 +195,18 @@ impl Region<'_> {
 
     /// Returns the largest overlap among the zones of `summary`.
     pub(crate) fn measure_zones(&self, summary: &Summary) -> Overlap {
-        let measure_named_zones = || {
+        let list_names = || {
             let drawn = self.maps.iter().flat_map(|(map, _)| map.0.keys());
             let names = self.zones.iter().chain(drawn).map(String::as_str).chain([""]);
-            let mut overlaps = Vec::from_iter(names.map(|name| (NameHash::new(name), self.measure_zone(name))));
-            // Of zones with equal hashes, the one with the largest overlap counts.
-            overlaps.sort_unstable();
-            overlaps.into_iter().collect()
+            let mut names = Vec::from_iter(names.map(|name| (NameHash::new(name), name.to_owned())));
+            names.sort_unstable();
+            names
         };
         let measure_hash = |hash: &NameHash| {
-            let overlap = self.cache.0.get_or_init(measure_named_zones).get(hash).copied();
+            let names = self.cache.names.get_or_init(list_names);
+            let matches = names[names.partition_point(|(other, _)| other < hash)..].iter();
+            // Of zones with equal hashes, the one with the largest overlap counts.
+            let overlap = matches.take_while(|(other, _)| other == hash).map(|(_, name)| self.measure_zone(name)).max();
             // Every other zone has the same overlap, and no valid zone has this name.
             overlap.unwrap_or_else(|| self.measure_zone("\0"))
         };

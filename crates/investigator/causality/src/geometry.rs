@@ -134,34 +134,33 @@ impl Polygon {
         if !do_boxes_meet(self.diagonal, other.diagonal) {
             return Overlap::Disjoint;
         }
-        let edges = [self, other].map(|polygon| Vec::from_iter(polygon.iter_edges()));
-        let crosses = |&edge: &Line| edges[1].iter().any(|&other| compare_sides(edge, other) == [-1, -1]);
-        if edges[0].len() + edges[1].len() > MAX_COMPARED_VERTICES || edges[0].iter().any(crosses) {
-            return Overlap::Partial;
+        let Some(edges) = list_sorted_edges(other, &[self]) else { return Overlap::Partial };
+        let mut overlaps = iter_faces(&edges, Vec::new());
+        match overlaps.next() {
+            // If no edges cross, one vertical line between each two vertices meets every face.
+            Some(first) if overlaps.all(|overlap| overlap == first) && !has_crossing_polygons(&edges) => first,
+            _ => Overlap::Partial,
         }
-        // No edges cross, so one vertical line between each two vertices meets every face.
-        sweep_faces(&edges, Vec::new())
+    }
+
+    /// Returns whether [`Self::measure_overlap`] is [`Overlap::Whole`]. It stops at the first face outside.
+    pub(crate) fn contains_polygon(&self, other: &Self) -> bool {
+        do_boxes_meet(self.diagonal, other.diagonal)
+            && list_sorted_edges(other, &[self])
+                .is_some_and(|edges| are_faces_inside(&edges, Vec::new()) && !has_crossing_polygons(&edges))
     }
 
     /// Returns whether the union of `parts` has all of this polygon, apart from slivers narrower than a millimetre.
     pub(crate) fn is_covered_by(&self, parts: &[&Self]) -> bool {
-        let parts = parts.iter().copied().filter(|part| do_boxes_meet(part.diagonal, self.diagonal));
-        let edges = Vec::from_iter(parts.chain([self]).map(|polygon| Vec::from_iter(polygon.iter_edges())));
-        let all_edges = edges.concat();
-        if edges.len() == 1 || all_edges.len() > MAX_COMPARED_VERTICES {
-            return false;
-        }
-        let pairs = all_edges
-            .iter()
-            .enumerate()
-            .flat_map(|(index, &edge)| all_edges[..index].iter().map(move |&it| (edge, it)));
-        let crossings = pairs.filter(|&(first, second)| compare_sides(first, second) == [-1, -1]);
-        let columns = crossings.flat_map(|(line, [start, end])| {
+        let parts = Vec::from_iter(parts.iter().copied().filter(|part| do_boxes_meet(part.diagonal, self.diagonal)));
+        let Some(edges) = list_sorted_edges(self, &parts).filter(|_| !parts.is_empty()) else { return false };
+        let columns = iter_crossings(&edges).flat_map(|(earlier, later)| {
+            let (line, [start, end]) = (later.line, earlier.line);
             let [start_area, end_area] = [start, end].map(|point| get_signed_area(line, point));
             let x = start[0] + (i128::from(end[0] - start[0]) * start_area / (start_area - end_area)) as i64;
             [x - 1, x, x + 1]
         });
-        sweep_faces(&edges, columns.collect()) == Overlap::Whole
+        are_faces_inside(&edges, columns.collect())
     }
 
     fn iter_edges(&self) -> impl Iterator<Item = Line> {
@@ -177,33 +176,77 @@ impl Polygon {
     }
 }
 
-/// Returns how much of the last polygon of `edges` is in the others, on a vertical line between each two
-/// of their vertices and `columns`.
-fn sweep_faces(edges: &[Vec<Line>], mut columns: Vec<i64>) -> Overlap {
-    columns.extend(edges.iter().flatten().map(|edge| edge[0][0]));
+/// An edge of one of several compared polygons.
+#[derive(Clone, Copy)]
+struct Edge {
+    /// The left end is first.
+    line: Line,
+    /// The measured polygon has index 0.
+    polygon_index: usize,
+}
+
+/// Returns the edges of `measured` and `others` by their left ends, or `None` if they are too many to compare.
+fn list_sorted_edges(measured: &Polygon, others: &[&Polygon]) -> Option<Vec<Edge>> {
+    let polygons = || std::iter::once(measured).chain(others.iter().copied());
+    if polygons().flat_map(|polygon| &polygon.rings).map(Vec::len).sum::<usize>() > MAX_COMPARED_VERTICES {
+        return None;
+    }
+    let mut edges = Vec::from_iter(polygons().enumerate().flat_map(|(polygon_index, polygon)| {
+        polygon.iter_edges().map(move |[start, end]| Edge { line: [start.min(end), start.max(end)], polygon_index })
+    }));
+    edges.sort_by_key(|edge| edge.line[0][0]);
+    Some(edges)
+}
+
+/// Returns the pairs of the sorted `edges` whose interiors cross.
+fn iter_crossings(edges: &[Edge]) -> impl Iterator<Item = (Edge, Edge)> {
+    let pairs = edges.iter().enumerate().flat_map(|(index, &edge)| {
+        let later = edges[index + 1..].iter().take_while(move |other| other.line[0][0] < edge.line[1][0]);
+        later.map(move |&other| (edge, other))
+    });
+    pairs.filter(|(edge, other)| {
+        do_boxes_meet(edge.line, other.line) && compare_sides(edge.line, other.line) == [-1, -1]
+    })
+}
+
+fn has_crossing_polygons(edges: &[Edge]) -> bool {
+    iter_crossings(edges).any(|(edge, other)| edge.polygon_index != other.polygon_index)
+}
+
+/// Returns whether [`iter_faces`] finds a face, and all are inside.
+fn are_faces_inside(edges: &[Edge], columns: Vec<i64>) -> bool {
+    let mut overlaps = iter_faces(edges, columns).peekable();
+    overlaps.peek().is_some() && overlaps.all(|overlap| overlap == Overlap::Whole)
+}
+
+/// Returns whether each face of the measured polygon is in the others, on a vertical line between each two
+/// vertices of the sorted `edges` and `columns`.
+fn iter_faces(edges: &[Edge], mut columns: Vec<i64>) -> impl Iterator<Item = Overlap> {
+    columns.extend(edges.iter().flat_map(|edge| edge.line.map(|point| point[0])));
     columns.sort_unstable();
     columns.dedup();
-    let (mut has_inner_face, mut has_outer_face) = (false, false);
-    for pair in columns.windows(2) {
-        let doubled_x = i128::from(pair[0]) + i128::from(pair[1]);
-        let list_heights =
-            |owner: usize| edges[owner].iter().filter_map(move |&edge| Some((get_height(edge, doubled_x)?, owner)));
-        let mut heights = Vec::from_iter((0..edges.len()).flat_map(list_heights));
+    let polygon_count = edges.iter().map(|edge| edge.polygon_index + 1).max().unwrap_or(0);
+    let (mut unvisited, mut spanning) = (edges.iter().peekable(), Vec::<&Edge>::new());
+    (1..columns.len()).flat_map(move |index| {
+        let (left, right) = (columns[index - 1], columns[index]);
+        spanning.extend(std::iter::from_fn(|| unvisited.next_if(|edge| edge.line[0][0] <= left)));
+        spanning.retain(|edge| edge.line[1][0] > left);
+        let mut overlaps = Vec::new();
+        if spanning.iter().all(|edge| edge.polygon_index != 0) {
+            return overlaps;
+        }
+        let doubled_x = i128::from(left) + i128::from(right);
+        let mut heights = Vec::from_iter(spanning.iter().map(|it| (get_height(it.line, doubled_x), it.polygon_index)));
         heights.sort_by(|left, right| compare_fractions(left.0, right.0));
-        let mut is_inside = vec![false; edges.len()];
+        let mut is_inside = vec![false; polygon_count];
         for level in heights.chunk_by(|left, right| compare_fractions(left.0, right.0).is_eq()) {
-            level.iter().for_each(|&(_, owner)| is_inside[owner] ^= true);
-            if let [others @ .., true] = &is_inside[..] {
-                has_inner_face |= others.contains(&true);
-                has_outer_face |= !others.contains(&true);
+            level.iter().for_each(|&(_, polygon_index)| is_inside[polygon_index] ^= true);
+            if let [true, others @ ..] = &is_inside[..] {
+                overlaps.push(if others.contains(&true) { Overlap::Whole } else { Overlap::Disjoint });
             }
         }
-    }
-    match (has_inner_face, has_outer_face) {
-        (false, true) => Overlap::Disjoint,
-        (true, false) => Overlap::Whole,
-        _ => Overlap::Partial,
-    }
+        overlaps
+    })
 }
 
 /// Returns whether a pose in `bounds`, or a line between two of them, can touch `circle` or one of `polygons`.
@@ -250,10 +293,10 @@ fn do_lines_meet(first: Line, second: Line) -> bool {
     do_boxes_meet(first, second) && compare_sides(first, second).iter().all(|&product| product <= 0)
 }
 
-/// Returns twice the `y` of `edge` at half of `doubled_x`, as a numerator and a positive denominator.
-fn get_height([start, end]: Line, doubled_x: i128) -> Option<[i128; 2]> {
-    let [[x0, y0], [x1, y1]] = [start.min(end), start.max(end)].map(|point| point.map(i128::from));
-    (2 * x0 < doubled_x && doubled_x < 2 * x1).then(|| [2 * y0 * (x1 - x0) + (y1 - y0) * (doubled_x - 2 * x0), x1 - x0])
+/// Returns twice the `y` at half of `doubled_x` of a line from left to right, as a numerator and a positive denominator.
+fn get_height(line: Line, doubled_x: i128) -> [i128; 2] {
+    let [[x0, y0], [x1, y1]] = line.map(|point| point.map(i128::from));
+    [2 * y0 * (x1 - x0) + (y1 - y0) * (doubled_x - 2 * x0), x1 - x0]
 }
 
 fn compare_fractions(left: [i128; 2], right: [i128; 2]) -> Ordering {
@@ -283,7 +326,9 @@ mod tests {
                 Overlap::Partial,
             ),
         ] {
-            assert_eq!(frame.measure_overlap(&vec![ring.clone()].try_into().unwrap()), expected, "{ring:?}");
+            let polygon = vec![ring.clone()].try_into().unwrap();
+            assert_eq!(frame.measure_overlap(&polygon), expected, "{ring:?}");
+            assert_eq!(frame.contains_polygon(&polygon), expected == Overlap::Whole, "{ring:?}");
         }
         assert_eq!(frame.measure_overlap(&frame), Overlap::Whole);
     }

@@ -14,17 +14,19 @@ use cbb_protocol::Mesh;
 use cbb_replica::Replica;
 use cbb_storage::Store;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::watch;
 
 use crate::cluster::Cluster;
 use crate::fetch::Fetcher;
 use crate::handlers::register_handlers;
 use crate::holders::HolderClient;
 use crate::planner::Planner;
+use crate::response::BodyLease;
 use crate::session::Session;
 use crate::shard_client::ShardClient;
+use crate::slots::{Slot, SlotPool};
 use crate::timing::PhaseTimer;
-use crate::{EventList, QueryError, QueryOptions, QueryResult, QueryStats, Question, Search};
+use crate::{EventList, QueryError, QueryOptions, QueryResult, QueryStats, Question, Search, SizeExcess};
 
 /// A client reads three parts at a time from each replica, and some from two.
 const PARTS_PER_OPEN_QUERY: usize = 6;
@@ -34,21 +36,46 @@ const MAX_ATTEMPTS: usize = 3;
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a query waits for its turn to gather evidence.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A query that finds no space is too large only if others hold at most one part in this many of that space.
+const NEGLIGIBLE_SPACE_DIVISOR: u64 = 16;
 
 pub(crate) struct Engine {
     pub(crate) cluster: Arc<Cluster>,
     replica: Replica,
     options: Arc<QueryOptions>,
     pub(crate) stats: Arc<QueryStats>,
-    open_slots: Arc<Semaphore>,
+    open_slots: SlotPool,
     /// One for each part that is being sent.
-    pub(crate) part_slots: Arc<Semaphore>,
+    pub(crate) part_slots: SlotPool,
+    memory_shortage: watch::Sender<()>,
     /// For each robot name, the last chain that was not registered in time. While it is still
     /// unregistered, no query waits for that robot.
     overdue_chains: Mutex<BTreeMap<String, ChainId>>,
 }
 
+fn count_used_bytes() -> u64 {
+    cbb_spill::get_heap_bytes() + cbb_spill::get_file_bytes()
+}
+
 impl Engine {
+    pub(crate) fn create_lease(&self, slot: Slot) -> BodyLease {
+        BodyLease { _slot: slot, memory_shortage: self.memory_shortage.subscribe() }
+    }
+
+    /// Makes the `error` of an ended query retryable if other queries held the space that it lacked.
+    /// `initial_bytes` were in use at its start.
+    fn account_for_other_queries(&self, error: QueryError, initial_bytes: u64) -> QueryError {
+        let QueryError::TooLarge(SizeExcess::OutOfSpace(cause)) = &error else { return error };
+        // The query's own jobs can still hold memory.
+        let has_other_queries = self.open_slots.count_held() + self.part_slots.count_held() > 0;
+        let other_bytes = initial_bytes.max(if has_other_queries { count_used_bytes() } else { 0 });
+        if other_bytes <= cause.used_bytes / NEGLIGIBLE_SPACE_DIVISOR {
+            return error;
+        }
+        self.memory_shortage.send_replace(());
+        QueryError::Overloaded(format!("other queries hold {} MiB on this node, and {cause}; retry", other_bytes >> 20))
+    }
+
     /// Returns whether the registry has `chain` within [`REGISTRATION_TIMEOUT`]. This node's state can
     /// lag, and a chain that was saved during an outage is registered after it.
     async fn wait_for_registration(&self, robot: &str, chain: ChainId) -> bool {
@@ -95,8 +122,9 @@ impl QueryEngine {
             cluster: Arc::new(Cluster { platform, mesh, control }),
             replica,
             stats: Arc::default(),
-            open_slots: Arc::new(Semaphore::new(options.max_open_queries)),
-            part_slots: Arc::new(Semaphore::new(PARTS_PER_OPEN_QUERY * options.max_open_queries)),
+            open_slots: SlotPool::new(options.max_open_queries),
+            part_slots: SlotPool::new(PARTS_PER_OPEN_QUERY * options.max_open_queries),
+            memory_shortage: watch::Sender::new(()),
             overdue_chains: Mutex::default(),
             options: Arc::new(options),
         }))
@@ -184,7 +212,9 @@ impl ScopedEngine {
     {
         let result = async {
             let (open_slot, _running_slot) = self.acquire_slots().await?;
-            self.retry_if_interrupted(attempt, open_slot).await
+            let initial_bytes = count_used_bytes();
+            let result = self.retry_if_interrupted(attempt, open_slot).await;
+            result.map_err(|error| self.0.account_for_other_queries(error, initial_bytes))
         };
         let result = result.await;
         let stats = &self.0.stats;
@@ -199,15 +229,17 @@ impl ScopedEngine {
     }
 
     /// Returns a slot among the open queries.
-    pub(crate) fn acquire_open_slot(&self) -> Result<OwnedSemaphorePermit, QueryError> {
-        self.0.open_slots.clone().try_acquire_owned().map_err(|_| {
+    pub(crate) fn acquire_open_slot(&self) -> Result<BodyLease, QueryError> {
+        self.0.open_slots.try_acquire(self.2).map(|slot| self.0.create_lease(slot)).ok_or_else(|| {
             let limit = self.0.options.max_open_queries;
-            QueryError::Overloaded(format!("this node has {limit} open queries, which is its limit; retry"))
+            QueryError::Overloaded(format!(
+                "this node has reached its limit of {limit} open queries, and this user an equal share; retry"
+            ))
         })
     }
 
     /// Returns a slot among the open queries and one among the running queries.
-    async fn acquire_slots(&self) -> Result<(OwnedSemaphorePermit, Permit), QueryError> {
+    async fn acquire_slots(&self) -> Result<(BodyLease, Permit), QueryError> {
         let (open_slot, running_slots) = (self.acquire_open_slot()?, &self.0.cluster.platform.scheduler.queries);
         let running_slot =
             running_slots.acquire_within((WorkClass::Query, self.2), 1, QUEUE_TIMEOUT).await.ok_or_else(|| {
@@ -222,7 +254,7 @@ impl ScopedEngine {
     async fn retry_if_interrupted<T, F>(
         &self,
         attempt: impl Fn(Session) -> F,
-        slot: OwnedSemaphorePermit,
+        slot: BodyLease,
     ) -> Result<(QueryResult, T), QueryError>
     where
         F: Future<Output = (Result<(Answer, T), QueryError>, Session)>,

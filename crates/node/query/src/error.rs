@@ -19,7 +19,7 @@ pub enum QueryError {
     InvalidTicket(&'static str),
     /// The result fits neither in the node's memory for queries nor in its temporary files.
     #[error("the result is too large, because {0}: shorten the window, select fewer robots or raise query.spill_mib")]
-    TooLarge(String),
+    TooLarge(SizeExcess),
     /// This node cannot answer now. Retry, also on another node.
     #[error("{0}")]
     Unavailable(String),
@@ -34,10 +34,21 @@ pub enum QueryError {
     Evidence(EvidenceError),
 }
 
+/// How a query was found to be too large.
+#[derive(Debug, thiserror::Error)]
+pub enum SizeExcess {
+    /// It cannot fit even in an idle node.
+    #[error("it reads at least {0} entries")]
+    EntryCount(u64),
+    /// All queries of the node together have filled its memory and files.
+    #[error("{0}")]
+    OutOfSpace(cbb_spill::OutOfSpace),
+}
+
 impl From<EvidenceError> for QueryError {
     fn from(error: EvidenceError) -> Self {
         match error {
-            EvidenceError::OutOfSpace(cause) => Self::TooLarge(cause.to_string()),
+            EvidenceError::OutOfSpace(cause) => Self::TooLarge(SizeExcess::OutOfSpace(cause)),
             error => Self::Evidence(error),
         }
     }
@@ -45,7 +56,7 @@ impl From<EvidenceError> for QueryError {
 
 impl QueryError {
     pub(crate) fn from_entry_count(entry_count: u64) -> Self {
-        Self::TooLarge(format!("it reads at least {entry_count} entries"))
+        Self::TooLarge(SizeExcess::EntryCount(entry_count))
     }
 
     /// Makes an error retryable if an outdated registry can have caused it.

@@ -176,9 +176,9 @@ impl ScopedEngine {
         let key = engine.cluster.control.get_state().transparency.settings.derive_recorder_key();
         let (_nonce, sections): (u128, Vec<PartSection>) =
             TicketKey::new(&key, user, &self.1).open_ticket(ticket, now)?;
-        let slot = engine.part_slots.clone().try_acquire_owned();
-        let slot =
-            slot.map_err(|_| QueryError::Overloaded("other readers leave this node no slot for a part; retry".into()))?;
+        let slot = engine.part_slots.try_acquire(self.2).map(|slot| engine.create_lease(slot));
+        let slot = slot
+            .ok_or_else(|| QueryError::Overloaded("other readers leave this node no slot for a part; retry".into()))?;
         let sections = engine.stream_sections(list_requests(ticket, sections, &key, self.2), MAX_CONCURRENT_SECTIONS);
         Ok(start_body(encode_frames(sections.map_ok(|section| (Frame::Section, section))), slot))
     }

@@ -8,10 +8,9 @@ use bytes::Bytes;
 use cbb_evidence::{Answer, AnswerSummary, EventId, EventWriter};
 use cbb_platform::{Platform, WorkClass};
 use futures::{StreamExt, stream};
-use tokio::sync::OwnedSemaphorePermit;
 
 use crate::EventList;
-use crate::response::{Body, start_body};
+use crate::response::{Body, BodyLease, start_body};
 
 /// The most encoding jobs of one response that run or wait to be sent.
 const MAX_CONCURRENT_JOBS: usize = 16;
@@ -81,12 +80,12 @@ impl Drop for ChargedAnswer {
 pub struct QueryResult {
     pub(crate) platform: Platform,
     pub(crate) charged: Arc<ChargedAnswer>,
-    pub(crate) slot: OwnedSemaphorePermit,
+    pub(crate) slot: BodyLease,
     server_timing: String,
 }
 
 impl QueryResult {
-    pub(crate) fn new(platform: Platform, answer: Answer, slot: OwnedSemaphorePermit, server_timing: String) -> Self {
+    pub(crate) fn new(platform: Platform, answer: Answer, slot: BodyLease, server_timing: String) -> Self {
         let charged = Arc::new(ChargedAnswer { platform: platform.clone(), contents: Some(answer) });
         Self { platform, charged, slot, server_timing }
     }

@@ -74,11 +74,15 @@ pub fn get_file_bytes() -> u64 {
 
 /// The heap limit is reached, and no further file can be created.
 #[derive(Debug)]
-pub struct OutOfSpace(String);
+pub struct OutOfSpace {
+    message: String,
+    /// The heap and the files that were in use.
+    pub used_bytes: u64,
+}
 
 impl fmt::Display for OutOfSpace {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0)
+        formatter.write_str(&self.message)
     }
 }
 
@@ -93,11 +97,14 @@ pub fn check_space() -> Result<(), OutOfSpace> {
     if get_heap_bytes() <= limit_bytes.saturating_add(limit_bytes / 4) {
         return Ok(());
     }
-    let State { limits, failure: Some(failure), .. } = &*STATE.lock() else {
+    let State { limits, files, failure: Some(failure), .. } = &*STATE.lock() else {
         return Ok(());
     };
     let (limit_mib, directory) = (limit_bytes >> 20, limits.directory.display());
-    Err(OutOfSpace(format!("{limit_mib} MiB of memory are in use, and {directory} has no room for more: {failure}")))
+    Err(OutOfSpace {
+        message: format!("{limit_mib} MiB of memory are in use, and {directory} has no room for more: {failure}"),
+        used_bytes: get_heap_bytes() + files.get_total_bytes(),
+    })
 }
 
 /// Returns `size` bytes of a file, or `None` after counting them as heap.

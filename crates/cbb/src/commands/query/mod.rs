@@ -96,13 +96,36 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     }
     let progress = destination.start_progress("gathering evidence");
     let format = arguments.format.get_encoding();
-    let reply = match arguments.bundle.open_answer()? {
-        Some(answer) => QueryReply::Evaluated(offline::select_answer(answer, &arguments.selection)?.into()),
+    let write = async |reply, destination: &mut _| write_reply(reply, arguments.format, destination, &progress).await;
+    let (counts, note) = match arguments.bundle.open_answer()? {
+        Some(answer) => {
+            let answer = offline::select_answer(answer, &arguments.selection)?;
+            write(QueryReply::Evaluated(answer.into()), &mut destination).await?
+        }
         None => {
-            let selection = arguments.selection.to_request()?;
-            cbb_retrieval::start_query(&context.create_client()?, selection, format).await?
+            let (selection, client) = (arguments.selection.to_request()?, context.create_client()?);
+            let download = async |destination: &mut _| {
+                write(cbb_retrieval::start_query(&client, selection.clone(), format).await?, destination).await
+            };
+            destination.write_with_failover(&client, download).await?
         }
     };
+    destination.commit()?;
+    progress.finish_and_clear();
+    eprint!("{note}");
+    let is_refused = arguments.require_complete && counts.incomplete_count > 0;
+    Ok(if is_refused { ExitStatus::Incomplete } else { ExitStatus::Success })
+}
+
+/// Writes `reply`, and returns its counts and the text for stderr.
+async fn write_reply(
+    reply: QueryReply,
+    output_format: Format,
+    destination: &mut Destination,
+    progress: &ProgressBar,
+) -> anyhow::Result<(ResultCounts, String)> {
+    let format = output_format.get_encoding();
+    progress.set_position(0);
     let (counts, unknown_types) = match &reply {
         QueryReply::Evaluated(answer) => (count_result(answer), answer.get_summary().unknown_types.clone()),
         QueryReply::Rendered(response) => {
@@ -113,9 +136,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let has_line_per_event = matches!(format, QueryFormat::Json | QueryFormat::Jsonl);
     if has_line_per_event {
         progress.set_length(counts.event_count);
-        set_progress_template(&progress, "{wide_bar} {human_pos}/{human_len} events");
+        set_progress_template(progress, "{wide_bar} {human_pos}/{human_len} events");
     } else {
-        set_progress_template(&progress, "{spinner} wrote {bytes} at {bytes_per_sec}");
+        set_progress_template(progress, "{spinner} wrote {bytes} at {bytes_per_sec}");
     }
     let report_progress = |chunk: &Bytes| {
         if progress.is_hidden() {
@@ -123,28 +146,24 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         }
         progress.inc(if has_line_per_event { memchr::memchr_iter(b'\n', chunk).count() } else { chunk.len() } as u64);
     };
-    let note = match arguments.format {
-        Format::Json => copy_chunks(encode_reply(reply, format).inspect_ok(report_progress).boxed(), &mut destination)
+    let note = match output_format {
+        Format::Json => copy_chunks(encode_reply(reply, format).inspect_ok(report_progress).boxed(), destination)
             .await
             .map(|()| String::new())?,
         Format::Jsonl | Format::Csv | Format::Parquet | Format::Mcap | Format::McapRaw | Format::Perfetto => {
             let mut chunks = encode_reply(reply, format).inspect_ok(report_progress).boxed();
             let (summary, rest) = read_summary(&mut chunks).await?;
             destination.write_bytes(&rest)?;
-            copy_chunks(chunks, &mut destination).await?;
-            if matches!(arguments.format, Format::Jsonl | Format::Csv) {
-                write_coverage_file(&destination, &summary)?;
+            copy_chunks(chunks, destination).await?;
+            if matches!(output_format, Format::Jsonl | Format::Csv) {
+                write_coverage_file(destination, &summary)?;
             }
             let summary: ResultSummary = serde_json::from_value(summary)?;
             EventTable::new(&summary.time_zone)?.format_coverage(&summary)
         }
-        Format::Table => write_table(reply, &mut destination, &progress, counts).await.map(|()| String::new())?,
+        Format::Table => write_table(reply, destination, progress, counts).await.map(|()| String::new())?,
     };
-    destination.commit()?;
-    progress.finish_and_clear();
-    eprint!("{note}");
-    let is_refused = arguments.require_complete && counts.incomplete_count > 0;
-    Ok(if is_refused { ExitStatus::Incomplete } else { ExitStatus::Success })
+    Ok((counts, note))
 }
 
 type Chunks<'a> = BoxStream<'a, anyhow::Result<Bytes>>;

@@ -6,6 +6,7 @@ mod diff;
 mod discontinuities;
 mod explain;
 mod explain_gaps;
+mod failover;
 mod late_fork;
 mod limits;
 mod location;
@@ -14,6 +15,7 @@ mod query;
 mod replicas;
 mod search;
 mod search_agreement;
+mod starvation;
 pub mod stitching;
 mod unsaved;
 
