@@ -40,12 +40,48 @@ describe("caveats", () => {
     await waitForText(page, "Causes may be missing");
   });
 
-  it("are in the report of a mistyped type", { todo: "a known issue, expected to fail" }, async (test) => {
+  it("are the same in the page and the report", async (test) => {
     createSite("mistyped", ["lift"]);
     workspace.recordEvents("lift", [{ type: "brake" }]);
     const to = new Date().toISOString();
     workspace.recordEvents("lift", []);
-    const report = await downloadReport(await openSite(test, "mistyped", { to, type: "brkae" }));
-    assert.ok(!report.includes("The record is complete"), "the report calls the record complete");
+    workspace.runCommand(["robot", "enroll", "absent", "--site", "mistyped", "--robot-dir", "absent"]);
+    for (const [query, caveat] of [
+      ["type=brkae", "No stored event has this type: brkae."],
+      ["robot=lift&robot=absent", "Not at this site during the window: absent."],
+    ]) {
+      const page = await openSite(test, "mistyped", { to });
+      await waitForText(page, "Complete: 1 robot covered");
+      assert.match(await downloadReport(page), /The record is complete/);
+      await page.goto(`${page.url()}&${query}`);
+      await waitForText(page, caveat);
+      const report = await downloadReport(page);
+      assert.ok(report.includes(caveat) && !report.includes("The record is complete"), query);
+    }
+  });
+
+  it("qualify the list of findings", async (test) => {
+    createSite("defects", []);
+    const page = await openRoute(test, "/fleet", { site: "defects" });
+    const findings = Array(101).fill({ kind: "gap", robot: "cart", detail: "", blames_robot: false });
+    const json = { findings, limits_reached: [{ robot: "cart", kind: "gap" }] };
+    await page.route("**/v1/findings?*", (route) => route.fulfill({ json }));
+    await page.reload();
+    await waitForText(page, "These are only the latest 100 of 101");
+    await waitForText(page, "Further gap findings of cart are not recorded");
+  });
+
+  it("leave no folded cause out among other robots' events of its type", async (test) => {
+    createSite("crowded", ["busy", "quiet"]);
+    const createScans = (/** @type {number} */ length) => Array.from({ length }, () => ({ type: "scan" }));
+    workspace.recordEvents("quiet", createScans(8));
+    const { token } = workspace.recordEvents("busy", createScans(150))[149];
+    const events = [{ type: "heard", citations: [token] }, ...createScans(2), { type: "collision", urgent: true }];
+    const { sequence } = workspace.recordEvents("quiet", events)[3];
+    const page = await openSite(test, "crowded", { event: `quiet:${sequence}` });
+    const fold = page.locator("details.fold", { hasText: "9 more scan events of quiet" });
+    await fold.locator("summary").click();
+    await fold.locator("li").first().waitFor();
+    assert.equal(await fold.locator("li").count(), 9);
   });
 });

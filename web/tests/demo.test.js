@@ -159,6 +159,9 @@ describe("the demo's collision", () => {
     assert.deepEqual(await listEventTypes(proofPage, "Key events"), ["reverse", "brake", "collision"]);
     await assertCanvasDraws(getRegion(proofPage, "Timeline"), ["forklift-07", "cart-0412", "1", "2", "3"]);
     assert.equal(await proofPage.getByText("Complete").count(), 0);
+    await clickButton(proofPage, "Export…");
+    assert.match(await downloadFile(proofPage, "CSV", workspace.getPath("path.csv")), /^path-2\d{3}-.*\d\.csv$/);
+    await waitForText(proofPage, "a path has no coverage");
   });
 
   it("works with the keyboard alone", async (test) => {

@@ -1,9 +1,10 @@
 // What the page does with a question that is being typed, or that is mistaken.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
 import { before, describe, it } from "node:test";
 
-import { assertAccessible, clickButton, waitForText } from "./support/browser.js";
+import { assertAccessible, assertCanvasDraws, clickButton, waitForText } from "./support/browser.js";
 import { setUpCluster } from "./support/cluster.js";
 
 /** @import { Page } from "playwright-core" */
@@ -17,7 +18,7 @@ async function fillFields(page, values) {
 }
 
 describe("the question", () => {
-  const { createSite, openRoute, openSite, downloadReport } = setUpCluster();
+  const { workspace, createSite, openRoute, openSite, downloadReport } = setUpCluster();
   before(() => {
     createSite("north", ["cart"]);
     createSite("south", []);
@@ -43,6 +44,38 @@ describe("the question", () => {
     await page.getByRole("combobox", { name: "Site" }).selectOption("south");
     await page.locator("option[value=south][selected]").waitFor({ state: "attached" });
     await assertValues();
+  });
+
+  it("keeps the default window's instants in a site of another time zone", async (test) => {
+    workspace.runCommand(["site", "create", "east", "--time-zone", "Asia/Tokyo"]);
+    const page = await openRoute(test, "/", { site: "north" });
+    await page.getByRole("combobox", { name: "Site" }).selectOption("east");
+    await waitForText(page, "Asia/Tokyo");
+    await clickButton(page, "Investigate");
+    await page.waitForURL(/incident.*from=[^&]*Z/);
+    const from = Date.parse(String(new URLSearchParams(page.url().split("?")[1]).get("from")));
+    assert.ok(Math.abs(Date.now() - from) < 3_600_000, page.url());
+  });
+
+  it("offers the map of its window", async (test) => {
+    const updateMap = (/** @type {string} */ command, /** @type {string} */ zone) => {
+      const geometry = { type: "Polygon", coordinates: JSON.parse("[[[0, 0], [9, 0], [9, 4], [0, 4]]]") };
+      writeFileSync(
+        workspace.getPath("map.geojson"),
+        JSON.stringify({ features: [{ properties: { zone }, geometry }] }),
+      );
+      workspace.runCommand(["site", command, "rebuilt", "--map", "map.geojson"]);
+    };
+    updateMap("create", "old-dock");
+    updateMap("update", "new-dock");
+    const page = await openRoute(test, "/", { site: "rebuilt", zone: "new-dock" });
+    const warning = page.getByText("Not on the map of that time, so no pose was inside: new-dock");
+    await fillFields(page, { Date: "2016-03-04", From: "10:00:00", To: "10:00:30" });
+    await warning.waitFor();
+    await assertCanvasDraws(page.locator("form"), ["old-dock"]);
+    await fillFields(page, { Date: "2126-03-04" });
+    await warning.waitFor({ state: "hidden" });
+    await assertCanvasDraws(page.locator("form"), ["new-dock"]);
   });
 
   it("ends on the next day if it crosses midnight", async (test) => {

@@ -32,7 +32,7 @@ describe("unusual records", () => {
     const page = await openSite(test, "late", { event: `cart:${brake.sequence}` });
     await page.getByRole("row", { name: /^door Silent/ }).waitFor();
     await waitForText(page, `door:${opening.sequence}, which has not arrived`);
-    await assertCanvasDraws(getRegion(page, "Timeline"), ["door", "Incomplete: silent", "?"]);
+    await assertCanvasDraws(getRegion(page, "Timeline"), ["door", "▲ Silent", "?"]);
     await assertAccessible(page);
     assert.match(await downloadReport(page), /The record is incomplete.*door.*not_sealed/);
     const coverageFile = page.waitForEvent("download", (file) =>
@@ -87,7 +87,7 @@ describe("unusual records", () => {
       .getByRole("row", { name: /^original Fork/ })
       .first()
       .waitFor();
-    await assertCanvasDraws(getRegion(page, "Timeline"), ["branch 1 of 2", "branch 2 of 2", "Incomplete: fork"]);
+    await assertCanvasDraws(getRegion(page, "Timeline"), ["branch 1 of 2", "branch 2 of 2", "▲ Fork"]);
     for (const type of ["clone", "original"]) {
       await clickButton(getRegion(page, "Events"), new RegExp(`^\\d ${type}`));
       await waitForText(page, `from the ${type}`);

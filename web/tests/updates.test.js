@@ -1,6 +1,7 @@
 // What an open page does when data arrives, a node hangs or stops, or its token is revoked.
 
 import assert from "node:assert/strict";
+import { cpSync } from "node:fs";
 import { describe, it } from "node:test";
 
 import { clickButton, getRegion, listEventTypes, waitForText } from "./support/browser.js";
@@ -53,16 +54,67 @@ describe("an open page", () => {
     await waitForText(page, "Complete: 1 robot covered");
     await page.route("**/v1/timeline?*", async (route) => {
       const headers = { ...route.request().headers(), "accept-encoding": "identity" };
-      const text = (await (await route.fetch({ headers })).body()).toString("latin1");
-      // The replacement has the same length, which the header states.
-      await route.fulfill({
-        body: Buffer.from(text.replace('"registry_confirmed":true', '"registry_confirmed":null'), "latin1"),
-      });
+      const body = await (await route.fetch({ headers })).body();
+      const headerEnd = 4 + body.readUInt32LE();
+      const header = JSON.parse(body.toString("utf8", 4, headerEnd));
+      Object.assign(header, { caveats: ["Unconfirmed."], summary: { ...header.summary, registry_confirmed: false } });
+      // The columns start at a multiple of 8 bytes.
+      const [text, prefix] = [JSON.stringify(header), Buffer.alloc(4)];
+      const paddedText = text.padEnd(Math.ceil(text.length / 8) * 8 + 4);
+      prefix.writeUInt32LE(paddedText.length);
+      const columns = body.subarray(Math.ceil(headerEnd / 8) * 8);
+      await route.fulfill({ body: Buffer.concat([prefix, Buffer.from(paddedText), columns]) });
     });
     await page.reload();
     await waitForText(page, "Coverage has caveats");
     await page.unrouteAll({ behavior: "ignoreErrors" });
     await waitForText(page, "Complete: 1 robot covered");
+  });
+
+  it("shows a further branch of a fork", async (test) => {
+    createSite("cloned", ["first"]);
+    workspace.recordEvents("first", [{ type: "shared" }]);
+    for (const copy of ["second", "third"]) {
+      cpSync(workspace.getPath("first"), workspace.getPath(copy), { recursive: true });
+    }
+    workspace.recordEvents("third", [{ type: "third", urgent: true }], "--offline");
+    const to = new Date().toISOString();
+    for (const type of ["first", "second"]) workspace.recordEvents(type, [{ type }]);
+    const page = await openSite(test, "cloned", { to });
+    await waitForText(page, "conflicting histories");
+    workspace.runCommand(["robot", "salvage", "third"]);
+    await waitForText(getRegion(page, "Events"), "third");
+  });
+
+  it("offers a hold again after the release", async (test) => {
+    createSite("held", []);
+    const page = await openSite(test, "held");
+    await clickButton(page, "Place a hold");
+    const name = await page.locator(".badge.success span").innerText();
+    workspace.runCommand(["hold", "release", name]);
+    await waitForText(page, "Place a hold");
+  });
+
+  it("shows the failure of a closed export, and saves no file after a sign-out", async (test) => {
+    createSite("exports", ["press"]);
+    const page = await openSite(test, "exports");
+    /** Starts a download and closes the dialog. */
+    const requestReport = async () => {
+      const route = new Promise((resolve) => page.route("**/v1/report", resolve, { times: 1 }));
+      await clickButton(page, "Export…");
+      await clickButton(page, "Download report");
+      await page.keyboard.press("Escape");
+      return route;
+    };
+    await (await requestReport()).fulfill({ status: 503, json: { code: "unavailable", message: "no quorum" } });
+    await waitForText(page, "Download report failed: no quorum");
+    let downloadCount = 0;
+    page.on("download", () => downloadCount++);
+    const route = await requestReport();
+    await clickButton(page, "Sign out");
+    await route.continue();
+    await waitForText(page, "Download report failed: You signed out");
+    assert.equal(downloadCount, 0);
   });
 
   it("gives up on a request without an answer, and can try again", async (test) => {
@@ -105,6 +157,10 @@ describe("an open page", () => {
       assert.doesNotMatch(await page.content(), /badge-read|scanner|leaver/);
     }
     await waitForText(proxied, "The cluster refused your credential");
+    const newTab = await pages[0].context().newPage();
+    await newTab.goto(cluster.pageUrl);
+    await waitForText(newTab, "API token");
+    assert.equal(await newTab.getByText("The token was refused").count(), 0);
     await pages[0].getByLabel("API token").fill(cluster.token);
     await clickButton(pages[0], "Sign in");
     await waitForText(pages[0], "badge-read");

@@ -14,7 +14,7 @@ import { createSwitch, renderState } from "../ui/widgets.js";
 
 /** @typedef {"site" | "zones" | "circle"} AreaKind */
 
-const { button, code, datalist, div, fieldset, input, label, option, span } = tags;
+const { button, code, datalist, div, fieldset, input, label, option, p, span } = tags;
 
 /** @type {[AreaKind, string][]} */
 const AREA_KINDS = [
@@ -25,16 +25,17 @@ const AREA_KINDS = [
 
 /**
  * @param {Site} site
- * @param {Zone[]} zones
+ * @param {Zone[]} currentZones Those of the latest map.
  * @param {Selection} initial
  * @param {() => void} onChange Is called after a change that fires no `input` event.
  * @param {AbortSignal} signal
  */
-export function createAreaPicker(site, zones, initial, onChange, signal) {
-  /** @type {Store<{kind: AreaKind, zoneNames: string[]}>} */
+export function createAreaPicker(site, currentZones, initial, onChange, signal) {
+  /** @type {Store<{kind: AreaKind, zoneNames: string[], zones: Zone[]}>} */
   const store = new Store({
     kind: /** @type {AreaKind} */ (initial.near ? "circle" : initial.zones.length > 0 ? "zones" : "site"),
     zoneNames: initial.zones,
+    zones: currentZones,
   });
   const kindSwitch = createSwitch("Area", AREA_KINDS, store.state.kind, (kind) => {
     store.update({ kind });
@@ -81,7 +82,7 @@ export function createAreaPicker(site, zones, initial, onChange, signal) {
       map.surface.requestPaint();
       onChange();
     } else {
-      const name = findZoneName(zones, position);
+      const name = findZoneName(store.state.zones, position);
       if (name) toggleZone(name);
     }
   }
@@ -98,10 +99,12 @@ export function createAreaPicker(site, zones, initial, onChange, signal) {
   const map = new MapView(
     {
       description: "Map of the site. The fields above choose the same areas.",
-      zones,
+      get zones() {
+        return store.state.zones;
+      },
       getBounds: () =>
         computeBounds(
-          zones.flatMap((zone) => zone.outlines.flat()),
+          store.state.zones.flatMap((zone) => zone.outlines.flat()),
           1,
         ),
       isSelected: (name) => store.state.kind === "zones" && store.state.zoneNames.includes(name),
@@ -111,8 +114,22 @@ export function createAreaPicker(site, zones, initial, onChange, signal) {
     signal,
   );
 
-  const hint = span({ class: "hint push-right", hidden: zones.length === 0 });
-  store.subscribe(["kind", "zoneNames"], ({ kind, zoneNames }) => {
+  const hint = span({ class: "hint push-right" });
+  const warning = p({ class: "callout warning" });
+  const advice = ["Add one with ", code("cbb site update --map FILE.geojson")];
+  const noMap = div(
+    { class: "map" },
+    currentZones.length > 0
+      ? renderState("This site had no map then", "")
+      : renderState("This site has no map", advice),
+  );
+  store.subscribe(["kind", "zoneNames", "zones"], ({ kind, zoneNames, zones }) => {
+    hint.hidden = map.element.hidden = zones.length === 0;
+    noMap.hidden = zones.length > 0;
+    const hasZone = (/** @type {Zone[]} */ list, /** @type {string} */ name) => list.some((zone) => zone.name === name);
+    const laterNames = zoneNames.filter((name) => hasZone(currentZones, name) && !hasZone(zones, name));
+    warning.hidden = kind !== "zones" || laterNames.length === 0;
+    setChildren(warning, `Not on the map of that time, so no pose was inside: ${laterNames.join(", ")}.`);
     kindSwitch.setValue(kind);
     zoneFields.hidden = zoneFields.disabled = kind !== "zones";
     circleFields.hidden = circleFields.disabled = kind !== "circle";
@@ -123,12 +140,9 @@ export function createAreaPicker(site, zones, initial, onChange, signal) {
     setChildren(hint, kind === "circle" ? "Click a point" : "Click zones on the map");
     map.surface.requestPaint();
   });
-  const noMap = renderState("This site has no map", ["Add one with ", code("cbb site update --map FILE.geojson")]);
   return {
-    elements: [
-      div({ class: "row" }, kindSwitch.element, zoneFields, circleFields, hint),
-      zones.length > 0 ? map.element : div({ class: "map" }, noMap),
-    ],
+    elements: [div({ class: "row" }, kindSwitch.element, zoneFields, circleFields, hint), warning, map.element, noMap],
+    showZones: (/** @type {Zone[]} */ zones) => store.update({ zones }),
     addTypedZone,
     readArea: () => ({ zones: store.state.kind === "zones" ? store.state.zoneNames : [], near: readCircle() }),
   };

@@ -2,6 +2,7 @@
 
 import { getJson } from "../core/api.js";
 import { formatSelectionLink } from "../core/route.js";
+import { resolveWindow } from "../core/window.js";
 import { fetchZones } from "../map/zones.js";
 import { tags } from "../ui/dom.js";
 import { findSite, renderMissingSite, renderSiteField } from "../ui/site-field.js";
@@ -32,8 +33,20 @@ export async function renderAskPage(initial, signal) {
   const site = findSite(sites, initial.site);
   if (!site) return renderMissingSite(sites, initial.site, (site) => formatSelectionLink("/", { ...initial, site }));
 
+  const siteName = site.name;
   const timeWindow = createWindowFields(site.time_zone, initial);
   const area = createAreaPicker(site, await fetchZones({ site: site.name }, signal), initial, saveDraft, signal);
+  let mapController = new AbortController();
+  /** Shows the map that was in force at the start of the window. */
+  async function updateMap() {
+    mapController.abort();
+    mapController = new AbortController();
+    const filter = { site: siteName, time: resolveWindow(timeWindow.readWindow()).from };
+    area.showZones(await fetchZones(filter, AbortSignal.any([signal, mapController.signal])));
+  }
+  // The fields and the incident page explain a window that is not valid.
+  const requestMap = () => updateMap().catch(() => {});
+  await requestMap();
   const [robots, types] = [initial.robots, initial.types].map((names) =>
     Object.assign(textarea({ rows: 2, placeholder: "One per line" }), { value: names.join("\n") }),
   );
@@ -44,11 +57,12 @@ export async function renderAskPage(initial, signal) {
     robots: readLines(robots),
     types: readLines(types),
   });
-  /** @param {string} siteName */
-  const formatDraftLink = (siteName) => formatSelectionLink("/", { ...readQuestion(), site: siteName });
+  /** @param {string} name */
+  const formatDraftLink = (name) =>
+    formatSelectionLink("/", { ...readQuestion(), ...timeWindow.readDraftWindow(), site: name });
   /** Keeps what is typed in this history entry, for Back and for a reload. */
   function saveDraft() {
-    history.replaceState(null, "", formatSelectionLink("/", readQuestion()));
+    history.replaceState(null, "", formatDraftLink(siteName));
   }
   const openIncident = () => {
     area.addTypedZone();
@@ -64,7 +78,11 @@ export async function renderAskPage(initial, signal) {
     ),
     form(
       { class: "card question-form", "aria-label": "Question", onsubmit: openIncident, oninput: saveDraft },
-      div({ class: "form-row" }, renderSiteField(sites, site, formatDraftLink), timeWindow.elements),
+      div(
+        { class: "form-row", oninput: requestMap },
+        renderSiteField(sites, site, formatDraftLink),
+        timeWindow.elements,
+      ),
       area.elements,
       details(
         { open: initial.robots.length + initial.types.length > 0 },

@@ -54,7 +54,13 @@ export function createWindowFields(timeZone, initial) {
       setChildren(hint, error.message);
     }
   }
-  Object.values(fields).forEach((field) => field.addEventListener("input", validateWindow));
+  let isEdited = false;
+  for (const field of Object.values(fields)) {
+    field.addEventListener("input", () => {
+      isEdited = true;
+      validateWindow();
+    });
+  }
   validateWindow();
   return {
     elements: [
@@ -64,5 +70,7 @@ export function createWindowFields(timeZone, initial) {
       hint,
     ],
     readWindow,
+    /** Until a field is edited, returns the given window, whose instants are the same in each site's time zone. */
+    readDraftWindow: () => (isEdited ? readWindow() : { date: given.date, from: given.from, to: given.to }),
   };
 }

@@ -1,6 +1,6 @@
 // Calls the HTTP API of the origin that served the page.
 
-import { getToken } from "./session.js";
+import { getToken, markTokenAsRefused } from "./session.js";
 
 /** How long a server may stay silent. A `POST` gets longer than a search, which a node ends after 60 s. */
 const SILENCE_TIMEOUTS_MS = { GET: 30_000, POST: 90_000 };
@@ -83,10 +83,12 @@ async function sendRequest(route, options, listener) {
   const headers = { authorization: `Bearer ${token ?? ""}`, "content-type": "application/json" };
   const timeoutMs = SILENCE_TIMEOUTS_MS[options.method];
   const response = await fetchWithTimeout(`v1/${route}`, { ...options, headers }, timeoutMs, listener);
+  if (response.ok && token !== getToken()) throw new ApiError("unauthenticated", "You signed out meanwhile.");
   if (response.ok) return response;
   const { code = "internal", message = `HTTP ${response.status}` } = await response.json().catch(() => ({}));
   if (response.status === 401 && token === getToken()) {
     const realm = /realm="(.*?)"/.exec(response.headers.get("www-authenticate") ?? "")?.[1] ?? null;
+    markTokenAsRefused(token);
     refusalListener({ message, realm });
   }
   throw new ApiError(code, message.replace(COMMAND_HINT, ""));

@@ -9,10 +9,15 @@ const STORAGE_KEY = "cbb-token";
 const EPOCH_KEY = "cbb-session-epoch";
 const REPLY_TIMEOUT_MS = 150;
 
+/** @type {string | null} */
+let refusedToken = null;
+
 const channel = new BroadcastChannel("cbb-session");
 channel.addEventListener("message", ({ data }) => {
   const token = getToken();
-  if (data.kind === "request" && token) channel.postMessage({ kind: "reply", token, epoch: getEpoch() });
+  if (data.kind === "refusal") refusedToken = data.token;
+  if (data.kind === "request" && token && token !== refusedToken)
+    channel.postMessage({ kind: "reply", token, epoch: getEpoch() });
   if (data.kind === "reply" && !token && data.epoch === getEpoch()) setToken(data.token);
 });
 
@@ -27,6 +32,7 @@ export function getToken() {
 
 /** @param {string | null} token `null` signs every tab out. */
 export function setToken(token) {
+  refusedToken = null;
   if (token === null) {
     sessionStorage.removeItem(STORAGE_KEY);
     localStorage.setItem(EPOCH_KEY, String(Number(getEpoch()) + 1));
@@ -34,6 +40,16 @@ export function setToken(token) {
     sessionStorage.setItem(STORAGE_KEY, token);
     sessionStorage.setItem(EPOCH_KEY, getEpoch());
   }
+}
+
+/**
+ * Keeps every tab from passing `token` on. They keep it, since another node can accept it.
+ * @param {string | null} token
+ */
+export function markTokenAsRefused(token) {
+  if (token === null) return;
+  refusedToken = token;
+  channel.postMessage({ kind: "refusal", token });
 }
 
 /** @param {() => void} listener Is called when this tab learns that another has signed out. */

@@ -40,10 +40,21 @@ function renderTotals(robots) {
  * @param {AbortSignal} signal
  */
 async function renderLatestFindings(site, signal) {
-  /** @type {{findings: Finding[]}} */
-  const { findings } = await getJson("findings", { site: site.name }, signal);
+  /** @type {{findings: Finding[], limits_reached?: {robot: string | null, kind: string}[]}} */
+  const { findings, limits_reached: limits = [] } = await getJson("findings", { site: site.name }, signal);
   if (findings.length === 0) return renderState("No findings", "The recorder has detected no defect at this site.");
-  return renderFindings(findings.slice(-FINDING_LIMIT).reverse());
+  const caveats = limits.map(
+    ({ robot, kind }) => `Further ${kind} findings of ${robot ?? "no robot"} are not recorded.`,
+  );
+  if (findings.length > FINDING_LIMIT) {
+    caveats.push(
+      `These are only the latest ${FINDING_LIMIT} of ${findings.length}. The command cbb findings lists all.`,
+    );
+  }
+  return [
+    caveats.map((text) => p({ class: "callout warning" }, text)),
+    renderFindings(findings.slice(-FINDING_LIMIT).reverse()),
+  ];
 }
 
 /**

@@ -1,7 +1,7 @@
 // What led to an event: its causes and notable ancestors, with routine events folded by the server.
 
 import { postJson } from "../core/api.js";
-import { labelEvent } from "../core/events.js";
+import { formatReference, labelEvent } from "../core/events.js";
 import { formatCount } from "../core/format.js";
 import { AsyncRegion } from "../ui/async-region.js";
 import { tags } from "../ui/dom.js";
@@ -10,28 +10,51 @@ import { createRowRenderer } from "./event-row.js";
 
 /**
  * @import { Ancestors, Fold } from "../core/api-types.js"
+ * @import { EventLabel } from "../core/events.js"
  * @import { Incident } from "./state.js"
  */
 
 const { button, details, div, form, h3, input, li, option, p, section, select, summary, ul } = tags;
 const ANCESTOR_LIMIT = 30;
 const UNFOLDED_LIMIT = 100;
+const MAX_ANCESTOR_LIMIT = 1000;
 const PERIODS = { "": "Recent", "1s": "Last second", "1min": "Last minute", "10min": "Last 10 min", "1h": "Last hour" };
+
+/**
+ * Returns the latest events of `fold`. Other robots' events of its type count towards the limit of each request.
+ * @param {Fold} fold
+ * @param {string[]} listedReferences The events that are not folded.
+ * @param {AbortSignal} signal
+ */
+async function fetchFoldedEvents(fold, listedReferences, signal) {
+  const request = { types: [fold.type], since: fold.earliest, no_fold: true, limit: MAX_ANCESTOR_LIMIT };
+  /** @type {EventLabel[]} */
+  const labels = [];
+  const [seen, count] = [new Set(listedReferences), Math.min(fold.count, UNFOLDED_LIMIT)];
+  for (let event = fold.last_event; labels.length < count;) {
+    /** @type {Ancestors} */
+    const { events, truncated } = await postJson("explain", { ...request, event }, signal);
+    const own = events.filter(({ robot, type }) => robot === fold.robot && type === fold.type).map(labelEvent);
+    const added = own.filter(({ reference }) => !seen.has(reference) && seen.add(reference));
+    labels.push(...added.reverse());
+    if (!truncated || added.length === 0) break;
+    event = own[0].reference;
+  }
+  return labels.slice(0, count);
+}
 
 /**
  * @param {Incident} incident
  * @param {Fold} fold
+ * @param {string[]} listedReferences
  * @param {AbortSignal} parentSignal
  */
-function renderFold(incident, fold, parentSignal) {
+function renderFold(incident, fold, listedReferences, parentSignal) {
   const region = new AsyncRegion(div(), parentSignal);
   const renderEvents = async (/** @type {AbortSignal} */ signal) => {
-    const request = { event: fold.last_event, types: [fold.type], since: fold.earliest, no_fold: true };
-    /** @type {Ancestors} */
-    const { events } = await postJson("explain", { ...request, limit: UNFOLDED_LIMIT }, signal);
-    const own = events.filter((event) => event.robot === fold.robot && event.type === fold.type).reverse();
-    const note = own.length < fold.count && p({ class: "hint" }, "Select the earliest of these to go further back.");
-    return [ul(own.map(labelEvent).map(createRowRenderer(incident))), note];
+    const labels = await fetchFoldedEvents(fold, listedReferences, signal);
+    const note = labels.length < fold.count && p({ class: "hint" }, "Select the earliest of these to go further back.");
+    return [ul(labels.map(createRowRenderer(incident))), note];
   };
   const title = summary(`${formatCount(fold.count, `more ${fold.type} event`)} of ${fold.robot}`);
   const element = details({ class: "fold" }, title, region.element);
@@ -65,7 +88,7 @@ async function renderList(incident, request, signal) {
     if (delays.length > 0) row.append(div({ class: "hint" }, delays.map(describe).join(", ")));
     return row;
   });
-  const folds = folded.map((fold) => renderFold(incident, fold, signal));
+  const folds = folded.map((fold) => renderFold(incident, fold, events.map(formatReference), signal));
   const note =
     truncated && p({ class: "hint" }, "There can be more. Choose a period or a type, or select one of these.");
   return [ul({ "aria-label": "What led to it" }, items, folds), note, caveat];

@@ -25,17 +25,11 @@ function hasNoRobots({ covered, incomplete }) {
   return covered.length + incomplete.length === 0;
 }
 
-/** @param {Summary} summary */
-function listCaveats(summary) {
-  return [
-    hasNoRobots(summary) && "No robot of this question was enrolled at this site during the window. Check the date.",
-    parseTime(summary.from) > Date.now() + CLOCK_MARGIN_MS && "The window is in the future. Check the date.",
-    !summary.registry_confirmed && "The recorder could not confirm that its list of robots is current.",
-    !summary.fork_absence_confirmed && "Too few replicas answered to rule out an unknown fork.",
-    !summary.order_confirmed && "A logical clock is out of range, so order through omitted events is not guaranteed.",
-    summary.unknown_types.length > 0 && `No stored event has this type: ${summary.unknown_types.join(", ")}.`,
-    summary.not_in_site.length > 0 && `Not at this site during the window: ${summary.not_in_site.join(", ")}.`,
-  ].filter((text) => text !== false);
+/** @param {Incident} incident */
+function listCaveats({ store }) {
+  const { summary, caveats } = store.state.timeline.header;
+  const isFuture = parseTime(summary.from) > Date.now() + CLOCK_MARGIN_MS;
+  return isFuture ? [...caveats, "The window is in the future. Check the date."] : caveats;
 }
 
 /** @param {Incident} incident */
@@ -87,7 +81,7 @@ export function describeCoverage(incident) {
   const { summary } = incident.store.state.timeline;
   const [incomplete, caveats, elsewhere] = [
     listRobots(summary.incomplete),
-    listCaveats(summary),
+    listCaveats(incident),
     new Set(summary.elsewhere),
   ];
   const present = summary.covered.filter((robot) => !elsewhere.has(robot));

@@ -22,9 +22,9 @@ const FILE_FORMATS = [
 ];
 
 /** @param {Incident} incident */
-function getBaseName({ selection, clock, store }) {
+function getBaseName({ selection, clock, store, isPath }) {
   const { origin } = store.state.timeline;
-  return `${selection.site}-${clock.formatDate(origin)}-${clock.formatTime(origin, 0).replaceAll(":", "")}`;
+  return `${isPath ? "path" : selection.site}-${clock.formatDate(origin)}-${clock.formatTime(origin, 0).replaceAll(":", "")}`;
 }
 
 /**
@@ -45,7 +45,7 @@ export async function saveBundle(response, fileName) {
  */
 async function downloadEvents(incident, format, extension) {
   // CSV has no room for the coverage, so it comes as a first line and is saved beside the file.
-  const hasSummaryLine = format === "csv";
+  const hasSummaryLine = format === "csv" && !incident.isPath;
   const response = await postRequest("query", { selection: incident.selection, format, summary_line: hasSummaryLine });
   const suffix = response.headers.get("cbb-incomplete-count") === "0" ? "" : "-incomplete";
   const fileName = `${getBaseName(incident)}${suffix}.${extension}`;
@@ -60,8 +60,11 @@ async function downloadEvents(incident, format, extension) {
 
 /** @param {Incident} incident */
 export function renderExportButton(incident) {
-  const { store, selection, bundleName } = incident;
-  const title = input({ placeholder: `Incident at ${selection.site}`, maxlength: 200 });
+  const { store, selection, bundleName, isPath } = incident;
+  const title = input({
+    placeholder: isPath ? "Proof of a hash path" : `Incident at ${selection.site}`,
+    maxlength: 200,
+  });
   const note = textarea({ rows: 3, maxlength: 20_000, placeholder: "Optional. The report marks it as your account." });
   const [warning, reportDescription] = [div(), p({ class: "muted" })];
   store.subscribe(["timeline", "pins"], (state) => {
@@ -123,7 +126,12 @@ export function renderExportButton(incident) {
       ),
       section(
         h3("For other tools"),
-        p({ class: "muted" }, "These state the coverage, but carry no proof."),
+        p(
+          { class: "muted" },
+          isPath
+            ? "These carry no proof, and a path has no coverage."
+            : "These state the coverage, but carry no proof.",
+        ),
         div({ class: "row" }, formatButtons),
       ),
     ),

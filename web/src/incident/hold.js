@@ -21,8 +21,9 @@ function serializeSelection({ site, from, to, zones, near, robots, types }) {
 }
 
 /** @param {Incident} incident */
-export function renderHoldButton({ selection, clock, signal }) {
-  const element = span(renderActionButton("Place a hold", placeHold));
+export function renderHoldButton({ store, selection, clock, signal }) {
+  const placeButton = renderActionButton("Place a hold", placeHold);
+  const element = span(placeButton);
 
   /** @param {Hold} hold */
   function showHold({ name }) {
@@ -39,14 +40,18 @@ export function renderHoldButton({ selection, clock, signal }) {
     );
   }
   async function showExistingHold() {
+    const wasHeld = !element.contains(placeButton);
     /** @type {{holds: Hold[]}} */
     const { holds } = await getJson("holds", {}, signal);
     const hold = holds.find(
       (other) => !other.released_at && serializeSelection(other.selection) === serializeSelection(selection),
     );
     if (hold) showHold(hold);
+    else if (wasHeld) setChildren(element, placeButton);
   }
-  // Without the list the button stays, and a second hold is harmless.
-  showExistingHold().catch(() => {});
+  store.subscribe(["pollCount"], ({ pollCount }) => {
+    // Without the list the element stays, and a second hold is harmless.
+    if (pollCount === 0 || !element.contains(placeButton)) showExistingHold().catch(() => {});
+  });
   return element;
 }

@@ -20,8 +20,8 @@ const MAX_POLL_INTERVAL_MS = 30_000;
 const POLL_BACKOFF_FACTOR = 1.2;
 /** Keeps a large answer from occupying a node for more than a fifth of the time. */
 const IDLE_TO_BUSY_RATIO = 4;
-/** No later upload changes a span with one of these reasons. */
-const FINAL_REASONS = ["fork", "overflow", "unclean_restart", "expired"];
+/** No later upload or salvage adds events to a span with one of these reasons. */
+const FINAL_REASONS = ["overflow", "expired"];
 
 /**
  * @param {Selection} selection
@@ -67,6 +67,18 @@ function countOpenItems({ summary, edgeKinds, flags }) {
 }
 
 /**
+ * Returns the number of events of `robots` that are not context.
+ * @param {Timeline} timeline
+ * @param {Set<string>} robots
+ */
+function countEvents({ tracks, flags }, robots) {
+  const trackFlags = tracks
+    .filter(({ robot }) => robots.has(robot))
+    .map(({ start, end }) => flags.subarray(start, end));
+  return trackFlags.reduce((count, values) => count + values.filter((bits) => !(bits & Flag.CONTEXT)).length, 0);
+}
+
+/**
  * Returns the current timeline if it settles something that `previous` left open, or else `null`.
  * @param {Incident} incident
  * @param {Timeline} previous
@@ -81,16 +93,19 @@ async function fetchChangedTimeline({ selection, signal }, previous, robots) {
     return before !== after;
   };
   const openCounts = countOpenItems(previous);
-  if (openCounts.some(Boolean)) {
-    const timeline = await fetchTimeline(selection, signal);
-    return hasNewCoverage(timeline.summary) || String(countOpenItems(timeline)) !== String(openCounts)
-      ? timeline
-      : null;
+  if (!openCounts.some(Boolean)) {
+    if (robots.length === 0) return null;
+    // The coverage of a few robots costs much less than the timeline.
+    /** @type {Summary} */
+    const summary = await postJson("coverage", { selection: { ...selection, robots } }, signal);
+    if (!hasNewCoverage(summary) && summary.event_count === countEvents(previous, robotSet)) return null;
   }
-  if (robots.length === 0) return null;
-  // The coverage of a few robots costs much less than the timeline.
-  const isChanged = hasNewCoverage(await postJson("coverage", { selection: { ...selection, robots } }, signal));
-  return isChanged ? fetchTimeline(selection, signal) : null;
+  const timeline = await fetchTimeline(selection, signal);
+  const isChanged =
+    hasNewCoverage(timeline.summary) ||
+    timeline.summary.event_count !== previous.summary.event_count ||
+    String(countOpenItems(timeline)) !== String(openCounts);
+  return isChanged ? timeline : null;
 }
 
 /**

@@ -28,6 +28,7 @@ import { isBounded, parseTime } from "../core/time.js";
 /**
  * @typedef {object} Header
  * @property {Summary} summary
+ * @property {string[]} caveats
  * @property {string} origin
  * @property {string[]} types
  * @property {string[]} time_bases

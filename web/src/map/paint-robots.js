@@ -1,7 +1,9 @@
 // The robots at the cursor's time, with their headings and trails.
 
+import { Flag } from "../core/events.js";
 import { formatDuration } from "../core/format.js";
 import { LabelLayer } from "../ui/label-layer.js";
+import { listCurrentPoses } from "./trajectories.js";
 
 /**
  * @import { Track } from "../incident/model.js"
@@ -15,27 +17,32 @@ const TRAIL_DURATION_MS = 5000;
 const TRAIL_POINT_COUNT = 30;
 /** An older pose is drawn hollow, as the last known position. */
 const STALE_POSE_MS = 2000;
+/** The same for a robot whose later poses the question can omit. */
+const STALE_FILTERED_POSE_MS = 1;
 
 /**
  * @param {MapView} map
  * @param {IncidentState} state
  * @param {Trajectory[]} trajectories
+ * @param {boolean} hasTypeFilter
  * @param {{keyTracks: Track[], selectedTracks: Track[]}} emphasis
  */
-export function paintRobots(map, { cursor, timeline }, trajectories, { keyTracks, selectedTracks }) {
+export function paintRobots(map, { cursor, timeline }, trajectories, hasTypeFilter, { keyTracks, selectedTracks }) {
   const { surface } = map;
-  const robots = trajectories.flatMap((trajectory) => {
-    const pose = trajectory.findPose(cursor);
-    if (!pose) return [];
+  const selectedRobots = new Set(timeline.summary.selected);
+  const robots = listCurrentPoses(timeline, trajectories, cursor).flatMap(({ trajectory, pose, flags }) => {
     const [x, y] = map.project(pose.position);
     const rank = selectedTracks.includes(trajectory.track) ? 2 : Number(keyTracks.includes(trajectory.track));
     const isInView = x > -100 && y > -100 && x < surface.width + 100 && y < surface.height + 100;
-    return isInView ? { trajectory, pose, x, y, rank, isStale: cursor - pose.time > STALE_POSE_MS } : [];
+    const isFiltered = hasTypeFilter || !selectedRobots.has(trajectory.track.robot);
+    const isStale = cursor - pose.time > (isFiltered ? STALE_FILTERED_POSE_MS : STALE_POSE_MS);
+    const distrust = flags & Flag.UNSEALED ? "unsigned" : flags & Flag.AFTER_REVOCATION ? "revoked key" : null;
+    return isInView ? { trajectory, pose, x, y, rank, isFiltered, isStale, distrust } : [];
   });
   robots.sort((left, right) => left.rank - right.rank);
 
   const labels = new LabelLayer(surface);
-  for (const { trajectory, pose, x, y, rank, isStale } of robots) {
+  for (const { trajectory, pose, x, y, rank, isStale, distrust } of robots) {
     const color = /** @type {const} */ (["mark", "text", "accent"])[rank];
     const trail = trajectory.samplePoses(cursor - TRAIL_DURATION_MS, cursor, TRAIL_POINT_COUNT);
     surface.tracePoints(trail.map(({ position }) => map.project(position)));
@@ -56,27 +63,31 @@ export function paintRobots(map, { cursor, timeline }, trajectories, { keyTracks
       getCorner(-2.4, size),
       getCorner(0, size),
     ]);
-    surface.fillPath(isStale ? "surface" : color);
-    surface.strokePath(isStale ? "warning" : "surface", isStale ? 1.5 : 1);
+    const isHollow = isStale || distrust !== null;
+    surface.fillPath(isHollow ? "surface" : color);
+    surface.strokePath(isHollow ? "warning" : "surface", isHollow ? 1.5 : 1);
     if (rank > 0) labels.reservePoint([x, y]);
   }
   if (robots.some(({ isStale }) => isStale)) {
-    surface.drawText("Hollow: last known position", [surface.width - 10, 13], {
+    const omitsPoses = robots.some(({ isStale, isFiltered }) => isStale && isFiltered);
+    const legend = omitsPoses ? "Hollow: the question can omit later positions" : "Hollow: last known position";
+    surface.drawText(legend, [surface.width - 10, 13], {
       color: "warning",
       align: "right",
       hasOutline: true,
     });
   }
   const isSparse = robots.length <= 8;
-  for (const { trajectory, pose, x, y, rank, isStale } of robots.reverse()) {
+  for (const { trajectory, pose, x, y, rank, isStale, distrust } of robots.reverse()) {
     const isObserved = trajectory.track.observed_subject !== null;
-    if (rank === 0 && !isSparse && !isObserved) continue;
     const isForked = timeline.missingSpans.some(
       (span) => span.reason === "fork" && span.robot === trajectory.track.robot,
     );
+    if (rank === 0 && !isSparse && !isObserved && !isForked && !distrust) continue;
     const notes = [
       isObserved && "observed",
       isForked && "forked",
+      distrust,
       isStale && (pose.event === null ? "before the window" : `${formatDuration(cursor - pose.time)} ago`),
     ].filter(Boolean);
     const text = notes.length > 0 ? `${trajectory.track.actor} (${notes.join(", ")})` : trajectory.track.actor;

@@ -5,7 +5,7 @@ import { tags } from "../ui/dom.js";
 import { renderState } from "../ui/widgets.js";
 import { MapView } from "./map-view.js";
 import { paintRobots } from "./paint-robots.js";
-import { listTrajectories } from "./trajectories.js";
+import { listCurrentPoses, listTrajectories } from "./trajectories.js";
 import { computeBounds } from "./zones.js";
 
 /**
@@ -40,7 +40,7 @@ export function renderReplay({ store, selection, signal }, zones) {
       );
       map.surface.strokePath("accent", 1.5);
     }
-    paintRobots(map, store.state, trajectories, emphasis);
+    paintRobots(map, store.state, trajectories, selection.types.length > 0, emphasis);
   }
   /**
    * @param {Point} position
@@ -48,7 +48,7 @@ export function renderReplay({ store, selection, signal }, zones) {
    */
   function selectRobotAt([x, y], click) {
     const getDistance = (/** @type {{position: Point}} */ { position }) => Math.hypot(position[0] - x, position[1] - y);
-    const poses = trajectories.flatMap((trajectory) => trajectory.findPose(store.state.cursor) ?? []);
+    const poses = listCurrentPoses(store.state.timeline, trajectories, store.state.cursor).map(({ pose }) => pose);
     const nearest = poses.sort((left, right) => getDistance(left) - getDistance(right)).at(0);
     if (nearest && nearest.event !== null && getDistance(nearest) * map.pixelsPerMetre <= HIT_DISTANCE_PX) {
       selectEvent(store, store.state.timeline.getReference(nearest.event), click.shiftKey);

@@ -83,13 +83,45 @@ export class Trajectory {
   }
 }
 
+/**
+ * Returns where each robot or vehicle is at `time`. One has several poses only if its tracks conflict: they are
+ * branches of a fork, or each goes on to report poses.
+ * @param {Timeline} timeline
+ * @param {Trajectory[]} trajectories
+ * @param {number} time
+ */
+export function listCurrentPoses({ flags }, trajectories, time) {
+  const current = trajectories.flatMap((trajectory) => {
+    const pose = trajectory.findPose(time);
+    return pose ? { trajectory, pose, flags: pose.event === null ? 0 : flags[pose.event] } : [];
+  });
+  const groups = Map.groupBy(current, ({ trajectory: { track } }) =>
+    formatActorKey(track.robot, track.observed_subject),
+  );
+  return [...groups.values()].flatMap((group) => {
+    const latestTime = Math.max(...group.map(({ pose }) => pose.time));
+    return group.filter(({ trajectory, pose, flags }) => {
+      const continues = pose.event !== null && trajectory.getPose(trajectory.end - 1).time > time;
+      return pose.time === latestTime || continues || flags & Flag.FORKED;
+    });
+  });
+}
+
+/**
+ * @param {string} robot
+ * @param {string | null} vehicle
+ */
+function formatActorKey(robot, vehicle) {
+  return JSON.stringify([robot, vehicle]);
+}
+
 /** @param {Timeline} timeline */
 export function listTrajectories(timeline) {
-  const getKey = (/** @type {string} */ robot, /** @type {string | null} */ vehicle) =>
-    JSON.stringify([robot, vehicle]);
-  const lastPoses = new Map(timeline.summary.last_poses.map((last) => [getKey(last.robot, last.vehicle), last]));
+  const lastPoses = new Map(
+    timeline.summary.last_poses.map((last) => [formatActorKey(last.robot, last.vehicle), last]),
+  );
   const trajectories = timeline.tracks.map((track) => {
-    const key = getKey(track.robot, track.observed_subject);
+    const key = formatActorKey(track.robot, track.observed_subject);
     const trajectory = new Trajectory(timeline, track, lastPoses.get(key));
     lastPoses.delete(key);
     return trajectory;

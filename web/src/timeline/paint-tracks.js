@@ -51,8 +51,8 @@ function paintMissingSpans(layout, row) {
     context.globalAlpha = 0.3;
     surface.strokePath("warning");
     context.globalAlpha = 1;
-    const text = `Incomplete: ${MISSING_REASONS[reason].title.toLowerCase()}`;
-    surface.drawText(text, [Math.max(left, LABEL_WIDTH) + 6, top + 9], {
+    // A marker or another span can cover the start of the label, which must not reverse its meaning.
+    surface.drawText(`▲ ${MISSING_REASONS[reason].title}`, [Math.max(left, LABEL_WIDTH) + 6, top + 9], {
       color: "warning",
       weight: 600,
       hasOutline: true,

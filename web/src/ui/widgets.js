@@ -1,6 +1,7 @@
 // Small controls that several pages use.
 
 import { setChildren, tags } from "./dom.js";
+import { showNotification } from "./notification.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -62,7 +63,10 @@ export function renderActionButton(text, action, className) {
     if (element.ariaBusy === "true") return;
     element.ariaBusy = "true";
     setChildren(errorElement);
-    await action().catch((error) => setChildren(errorElement, `Failed: ${error.message}`));
+    await action().catch((error) => {
+      setChildren(errorElement, `Failed: ${error.message}`);
+      if (!element.checkVisibility()) showNotification(`${text} failed: ${error.message}`);
+    });
     element.ariaBusy = "false";
   }
   return span({ class: "action" }, element, errorElement);

@@ -8,6 +8,7 @@ use cbb_spill::SpillVec;
 use indexmap::IndexSet;
 use serde::Serialize;
 
+use crate::caveats::list_caveats;
 use crate::compression::apply_byte_delta;
 use crate::graph::{EdgeKind, EntryTable, Graph};
 use crate::key_events::suggest_key_events;
@@ -25,6 +26,7 @@ const WALL_TIME_STEP_MS: f64 = 1.0 / (1 << 10) as f64;
 #[derive(Serialize)]
 struct Header<'a> {
     summary: &'a AnswerSummary,
+    caveats: Vec<String>,
     /// The instant from which the `time` column counts.
     origin: String,
     types: IndexSet<&'a str>,
@@ -189,6 +191,7 @@ pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Bytes
     });
     let header = Header {
         summary: answer.get_summary(),
+        caveats: list_caveats(answer.get_summary()),
         origin: format_time(origin),
         types,
         time_bases,

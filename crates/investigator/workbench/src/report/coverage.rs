@@ -6,6 +6,7 @@ use cbb_evidence::{Answer, AnswerSummary, FindingRecord, Incomplete};
 use maud::{Markup, html};
 
 use super::text::{SiteClock, Untrusted};
+use crate::caveats::list_caveats;
 
 /// The most items of one list that precede the key events.
 const MAX_LEADING_ITEMS: usize = 5;
@@ -20,23 +21,23 @@ pub fn abbreviate_names(names: &[String]) -> String {
 
 pub fn render_coverage(summary: &AnswerSummary, clock: &SiteClock) -> Markup {
     let incomplete_count = BTreeSet::from_iter(summary.incomplete.iter().map(|span| &span.robot)).len();
-    let problem = if incomplete_count > 0 {
-        Some("The record is incomplete.")
-    } else if !(summary.is_registry_confirmed && summary.is_fork_absence_confirmed) {
-        Some("The recorder could not confirm that the record is complete.")
-    } else {
-        summary.covered.is_empty().then_some("No robot of this question was at the site during the window.")
-    };
+    let caveats = list_caveats(summary);
+    let mut problems = (incomplete_count > 0)
+        .then_some("The record is incomplete.")
+        .into_iter()
+        .chain(caveats.iter().map(String::as_str));
+    let problem = problems.next();
     let count_leading = |count: usize| count.min(MAX_LEADING_ITEMS);
     let (spans, other_spans) = summary.incomplete.split_at(count_leading(summary.incomplete.len()));
     let (findings, other_findings) = summary.findings.split_at(count_leading(summary.findings.len()));
     html! {
         h2 { "Coverage" }
         p.verdict.warning[problem.is_some()] {
-            strong { @if let Some(problem) = problem { "▲ " (problem) } @else { "✓ The record is complete." } }
+            strong { @if let Some(problem) = problem { "▲ " (Untrusted(problem)) } @else { "✓ The record is complete." } }
             " Robots covered: " (summary.covered.len()) ", of which elsewhere in the site: " (summary.elsewhere.len())
             ". Incomplete: " (incomplete_count) ". Findings: " (summary.findings.len()) "."
         }
+        @for caveat in problems { p.verdict.warning { "▲ " (Untrusted(caveat)) } }
         (render_missing_spans(spans, summary, clock))
         @if !other_spans.is_empty() { p { "Further missing spans, in the appendix: " (other_spans.len()) "." } }
         (render_findings(findings))

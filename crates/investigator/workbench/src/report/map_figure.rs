@@ -107,16 +107,23 @@ fn collect_outlines(coordinates: &Value, outlines: &mut Vec<Vec<Point>>) {
     }
 }
 
-/// Returns each key event's index and position, and a position above that which no other marker has.
+/// Returns each key event's index and position, and the nearest position in the figure that no other marker has.
 fn arrange_markers(key_events: &[Event<'_>], viewport: &Viewport) -> Vec<(usize, Point, Point)> {
     let mut markers: Vec<(usize, Point, Point)> = Vec::new();
     for (index, event) in key_events.iter().enumerate() {
         let Some(position) = get_position(event).map(|point| viewport.project(point)) else { continue };
-        let mut marker = position;
-        while markers.iter().any(|&(_, _, other)| measure_distance(marker, other) <= 2.0 * MARKER_RADIUS) {
-            marker[1] -= MARKER_RADIUS;
-        }
-        markers.push((index, position, marker));
+        let list_steps = |length: f64| (1..(length / MARKER_RADIUS) as u32).map(|step| f64::from(step) * MARKER_RADIUS);
+        let grid = list_steps(FIGURE_HEIGHT).flat_map(|y| list_steps(FIGURE_WIDTH).map(move |x| [x, y]));
+        let is_inside = |[x, y]: &Point| {
+            [(*x, FIGURE_WIDTH), (*y, FIGURE_HEIGHT)]
+                .iter()
+                .all(|(it, end)| (MARKER_RADIUS..=end - MARKER_RADIUS).contains(it))
+        };
+        let is_free =
+            |point: &Point| markers.iter().all(|&(_, _, other)| measure_distance(*point, other) > 2.0 * MARKER_RADIUS);
+        let candidates = Some(position).filter(is_inside).into_iter().chain(grid).filter(is_free);
+        let marker = candidates.min_by_key(|point| measure_distance(*point, position) as u64);
+        markers.push((index, position, marker.unwrap_or(position)));
     }
     markers
 }
@@ -153,8 +160,13 @@ pub fn render_figure(graph: &Graph<'_>, key_events: &[Event<'_>], map: Option<&V
             }
             figcaption {
                 strong { "Reported positions. " }
-                "A robot with a key event is drawn bold and named where its path starts. One that reported no "
-                "movement is named at its last pose, which can be from before the window. The figure is "
+                "A robot with a key event is drawn bold and named where its path starts. "
+                @if graph.answer.get_header().selection.types.is_empty() {
+                    "One that reported no movement is named at its last pose, which can be from before the window. "
+                } @else {
+                    "The question omits the poses of other event types, so any robot can have moved without a path here. "
+                }
+                "The figure is "
                 (format!("{:.0}", FIGURE_WIDTH / viewport.scale)) " m wide."
                 @if !outlines.is_empty() { " Dashed outlines are from the site's map, which is not part of the evidence." }
             }

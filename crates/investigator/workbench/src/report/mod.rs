@@ -52,7 +52,10 @@ impl IncidentReport<'_> {
         };
         let is_listed = |event: &Event<'_>| events.iter().any(|listed| listed.id() == event.id());
         let other_urgent_count = answer.events().filter(|event| event.is_urgent() && !is_listed(event)).count();
-        let default_title = format!("Incident at {}", answer.get_header().site.name);
+        let default_title = match answer.get_header().path.is_empty() {
+            true => format!("Incident at {}", answer.get_header().site.name),
+            false => "Proof of a hash path".to_owned(),
+        };
         let title = Untrusted(if self.title.is_empty() { &default_title } else { self.title });
         let document = html! {
             (DOCTYPE)

@@ -1,0 +1,24 @@
+//! What keeps the page and the report from calling an answer complete, apart from missing spans.
+
+use cbb_evidence::AnswerSummary;
+
+/// Returns one sentence for each caveat of `summary`.
+pub fn list_caveats(summary: &AnswerSummary) -> Vec<String> {
+    let has_no_robots = summary.covered.is_empty() && summary.incomplete.is_empty();
+    let conditions = [
+        (has_no_robots, "No robot of this question was at the site during the window. Check the date."),
+        (!summary.is_registry_confirmed, "The recorder could not confirm that its list of robots is current."),
+        (!summary.is_fork_absence_confirmed, "Too few replicas answered to rule out an unknown fork."),
+        (
+            !summary.is_order_confirmed,
+            "A logical clock is out of range, so order through omitted events is not guaranteed.",
+        ),
+    ];
+    let name_lists = [
+        ("No stored event has this type", &summary.unknown_types),
+        ("Not at this site during the window", &summary.not_in_site),
+    ];
+    let sentences = conditions.into_iter().filter(|(applies, _)| *applies).map(|(_, text)| text.to_owned());
+    let name_lists = name_lists.into_iter().filter(|(_, names)| !names.is_empty());
+    sentences.chain(name_lists.map(|(text, names)| format!("{text}: {}.", names.join(", ")))).collect()
+}
