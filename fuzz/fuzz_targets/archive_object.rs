@@ -37,7 +37,7 @@ impl ColdTier for SingleObjectTier {
         BlockCodec::new(1).decode_block(bytes)
     }
 
-    async fn handle_damage(&self, _: &ObjectName, _: String) -> DamageReport {
+    async fn handle_damage(&self, _: &Extent, _: String) -> DamageReport {
         unreachable!("the tier is not shared")
     }
 

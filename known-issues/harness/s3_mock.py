@@ -91,11 +91,6 @@ class MockBucket:
             self.versions[key] = [other for other in self.versions.get(key, []) if other.id != version.id] + [version]
         return version
 
-    def expire_noncurrent_versions(self):
-        """Acts as the lifecycle rule NoncurrentVersionExpiration."""
-        with self.lock:
-            self.versions = {key: versions[-1:] for key, versions in self.versions.items()}
-
     def format_headers(self, version):
         headers = {"etag": f'"{version.id}"', "last-modified": email.utils.formatdate(version.modified_at, usegmt=True)}
         return headers | ({"x-amz-version-id": version.id} if self.is_versioned else {})

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use cbb_format::{FormatError, RobotId, StoredRecord, Timestamp};
 use cbb_platform::{Platform, TaskGroup};
-use cbb_storage::cold::{ColdError, ColdTier, ObjectName};
+use cbb_storage::cold::{ColdError, ColdTier, Extent, ObjectName};
 use cbb_storage::{DamageReport, ScrubProgress, Store, StoreError};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -134,8 +134,8 @@ impl ColdTier for Context {
         self.codec.decode_block(bytes)
     }
 
-    async fn handle_damage(&self, object: &ObjectName, reason: String) -> DamageReport {
-        self.report_repair(object, reason, self.repair_object(object).await)
+    async fn handle_damage(&self, extent: &Extent, reason: String) -> DamageReport {
+        self.report_repair(&extent.object, reason, self.repair_object(extent).await)
     }
 
     fn has_imported_catalog(&self) -> bool {
@@ -381,6 +381,7 @@ impl Archive {
         let mut progress = self.context.store.scrub(&mut report_progress).await?;
         let _pass_lock = self.context.pass_lock.lock().await;
         self.context.scrub_archive(&mut progress, report_progress).await?;
+        self.context.objects.check_version_listing().await?;
         Ok(progress)
     }
 

@@ -12,10 +12,11 @@ use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
 use crate::ArchiveError;
 use crate::direct_upload::get_temporary_path;
+use crate::versions::VersionLister;
 
 /// The library's default of 30 s would fail the upload of one object below 25 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
-const MAX_RETRIES: usize = 4;
+pub(crate) const MAX_RETRIES: usize = 4;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How the bucket encrypts new objects.
@@ -48,6 +49,7 @@ pub struct Backend(Location);
 enum Location {
     /// A store that all nodes reach, and its root if it is a directory.
     Shared(Arc<dyn ObjectStore>, Option<PathBuf>),
+    Bucket(Arc<dyn ObjectStore>, Arc<VersionLister>),
     /// A directory of this node, which is created on first use.
     Private(PathBuf, OnceLock<Arc<dyn ObjectStore>>),
 }
@@ -81,6 +83,7 @@ impl Backend {
     pub fn new_s3(options: &S3Options, prefix: &str) -> Result<Self, ArchiveError> {
         let is_plain_http = (options.endpoint.as_ref()).is_some_and(|url| url.starts_with("http://"));
         let client = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(is_plain_http);
+        let versions = VersionLister::new(options, &client, prefix)?;
         let mut builder = AmazonS3Builder::new()
             .with_client_options(client)
             .with_region(&options.region)
@@ -107,11 +110,16 @@ impl Backend {
             Some(ServerSideEncryption::Kms(key_id)) => builder.with_sse_kms_encryption(key_id),
             None => builder,
         };
-        Ok(Self::new_shared(Arc::new(builder.build().map_err(describe_error)?), prefix))
+        let store = PrefixStore::new(builder.build().map_err(describe_error)?, prefix);
+        Ok(Self(Location::Bucket(Arc::new(store), versions.into())))
     }
 
     pub(crate) fn is_shared(&self) -> bool {
-        matches!(self.0, Location::Shared(..))
+        !matches!(self.0, Location::Private(..))
+    }
+
+    pub(crate) fn get_version_lister(&self) -> Option<&VersionLister> {
+        if let Location::Bucket(_, lister) = &self.0 { Some(lister) } else { None }
     }
 
     /// Whether this is a private directory that nothing has been written to.
@@ -123,7 +131,7 @@ impl Backend {
     pub(crate) fn get_file_path(&self, path: &str) -> Option<PathBuf> {
         match &self.0 {
             Location::Shared(_, Some(directory)) | Location::Private(directory, _) => Some(directory.join(path)),
-            Location::Shared(_, None) => None,
+            Location::Shared(_, None) | Location::Bucket(..) => None,
         }
     }
 
@@ -140,7 +148,7 @@ impl Backend {
 
     pub(crate) fn get_store(&self) -> object_store::Result<&Arc<dyn ObjectStore>> {
         let (directory, store) = match &self.0 {
-            Location::Shared(store, _) => return Ok(store),
+            Location::Shared(store, _) | Location::Bucket(store, _) => return Ok(store),
             Location::Private(directory, store) => (directory, store),
         };
         if let Some(store) = store.get() {

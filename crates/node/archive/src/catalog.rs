@@ -105,21 +105,31 @@ impl Context {
 
     /// Returns the entries of `shard` from `first_number` on, in order.
     pub async fn list_entries(&self, shard: ShardId, first_number: u64) -> Result<Vec<EntryName>, ArchiveError> {
-        let [originals, mirrors] = self.list_entry_copies(shard, first_number).await?;
-        Ok(originals.union(&mirrors).copied().collect())
+        Ok(self.list_entry_copies(shard, first_number).await?.into_keys().collect())
     }
 
-    /// Returns the entries from `first_number` on below each of [`COPY_PREFIXES`].
+    /// Returns the entries from `first_number` on, each with its number of current copies. No pass deletes an entry,
+    /// so one that has only noncurrent versions counts too.
     pub async fn list_entry_copies(
         &self,
         shard: ShardId,
         first_number: u64,
-    ) -> Result<[BTreeSet<EntryName>; 2], ArchiveError> {
+    ) -> Result<BTreeMap<EntryName, usize>, ArchiveError> {
         let list = |prefix: &'static str| async move {
-            let paths = self.objects.list(&format!("{prefix}/{shard}"), Some(&format!("{first_number:012}"))).await?;
-            Ok::<_, ArchiveError>(paths.iter().filter_map(|path| EntryName::parse(path)).collect())
+            let (prefix, start) = (&format!("{prefix}/{shard}"), &format!("{first_number:012}"));
+            // In this order, a file that is deleted in between is in both listings.
+            let current = self.objects.list(prefix, Some(start)).await?;
+            let noncurrent = self.objects.list_noncurrent_paths(prefix, Some(start)).await?;
+            Ok::<_, ArchiveError>([(current, 1), (noncurrent, 0)])
         };
-        Ok(futures::try_join!(list(COPY_PREFIXES[0]), list(COPY_PREFIXES[1]))?.into())
+        let (originals, mirrors) = futures::try_join!(list(COPY_PREFIXES[0]), list(COPY_PREFIXES[1]))?;
+        let mut entries = BTreeMap::new();
+        for (paths, copy_count) in originals.into_iter().chain(mirrors) {
+            for name in paths.iter().filter_map(|path| EntryName::parse(path)) {
+                *entries.entry(name).or_default() += copy_count;
+            }
+        }
+        Ok(entries)
     }
 
     /// Returns the entries of `shard` that `cursor` has not passed, in order.
@@ -147,8 +157,26 @@ impl Context {
 
     /// Returns the copy of an entry at `path`, with its encoding.
     pub async fn read_entry_copy(&self, path: &str) -> Result<(CatalogEntry, Bytes), ArchiveError> {
-        let bytes = self.objects.read(&ObjectName::new_current(path)).await?;
+        let bytes = self.objects.read(path).await?;
         Ok((decode_envelope(path, &bytes)?, bytes))
+    }
+
+    /// Returns any intact copy or version of an entry, with its encoding.
+    pub async fn read_entry(&self, shard: ShardId, name: EntryName) -> Result<(CatalogEntry, Bytes), ArchiveError> {
+        let [path, mirror_path] = name.to_paths(shard);
+        let copy = match self.read_entry_copy(&path).await {
+            Err(ArchiveError::Damaged { .. }) => self.read_entry_copy(&mirror_path).await,
+            result => result,
+        };
+        if let Err(ArchiveError::Damaged { .. }) = copy {
+            for path in [&path, &mirror_path] {
+                let decode = |bytes: Bytes| std::future::ready(decode_envelope(path, &bytes));
+                if let Some(version) = self.objects.read_noncurrent(path, decode).await? {
+                    return Ok(version);
+                }
+            }
+        }
+        copy
     }
 
     pub fn read_entries(
@@ -156,14 +184,7 @@ impl Context {
         shard: ShardId,
         names: Vec<EntryName>,
     ) -> impl Stream<Item = (EntryName, Result<CatalogEntry, ArchiveError>)> + Send + Unpin {
-        let read = move |name: EntryName| async move {
-            let [path, mirror_path] = name.to_paths(shard);
-            let copy = match self.read_entry_copy(&path).await {
-                Err(ArchiveError::Damaged { .. }) => self.read_entry_copy(&mirror_path).await,
-                result => result,
-            };
-            (name, copy.map(|(entry, _)| entry))
-        };
+        let read = move |name| async move { (name, self.read_entry(shard, name).await.map(|(entry, _)| entry)) };
         stream::iter(names).map(read).buffered(MAX_CONCURRENT_READS).boxed()
     }
 

@@ -8,7 +8,7 @@ use cbb_storage::{DamageKind, DamageReport};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::archive::Context;
-use crate::catalog::{CatalogEntry, EntryName, ExtentId, MAX_CONCURRENT_READS, get_extent_id};
+use crate::catalog::{COPY_PREFIXES, CatalogEntry, EntryName, ExtentId, MAX_CONCURRENT_READS, get_extent_id};
 use crate::envelope::encode_envelope;
 use crate::objects::{get_shard_prefix, parse_object_id};
 use crate::{ArchiveError, ShardView};
@@ -67,33 +67,36 @@ impl Context {
         Ok(())
     }
 
-    /// Restores one copy of an entry from the other. Only the original's damage is reported, because
-    /// an interrupted commit and an archive of version 1 have no mirror.
+    /// Restores each copy of an entry from the other, or from a noncurrent version. Only the original's damage is
+    /// reported, because an interrupted commit and an archive of version 1 have no mirror.
     async fn repair_entry(&self, source: ShardId, name: EntryName) -> Result<Option<DamageReport>, ArchiveError> {
-        let [path, mirror_path] = name.to_paths(source);
+        let ([original_path, mirror_path], mut report) = (name.to_paths(source), None);
         // In this order, a concurrent commit cannot look like a lost original.
-        match (self.read_entry_copy(&mirror_path).await, self.read_entry_copy(&path).await) {
-            (Ok((_, bytes)), Err(ArchiveError::Damaged { path, reason })) => {
-                self.objects.write_verified(path.clone(), bytes).await?;
-                let report = DamageReport { kind: DamageKind::RepairedArchive, path, reason, ranges: Vec::new() };
-                self.cluster.report_damage(report.clone());
-                Ok(Some(report))
+        for path in [mirror_path, original_path.clone()] {
+            let reason = match self.read_entry_copy(&path).await {
+                Ok(_) => continue,
+                Err(ArchiveError::Damaged { reason, .. }) => reason,
+                Err(error) => return Err(error),
+            };
+            match self.read_entry(source, name).await {
+                Err(ArchiveError::Damaged { .. }) => return Ok(None),
+                result => self.objects.write_verified(path.clone(), result?.1).await?,
+            };
+            if path == original_path {
+                let repair = DamageReport { kind: DamageKind::RepairedArchive, path, reason, ranges: Vec::new() };
+                self.cluster.report_damage(report.insert(repair).clone());
             }
-            (Err(ArchiveError::Damaged { .. }), Ok((_, bytes))) => {
-                self.objects.write_verified(mirror_path, bytes).await.map(|_| None)
-            }
-            (Ok(_), Ok(_)) | (Err(ArchiveError::Damaged { .. }), Err(ArchiveError::Damaged { .. })) => Ok(None),
-            (Err(error), _) | (_, Err(error)) => Err(error),
         }
+        Ok(report)
     }
 
     /// Repairs the entries that `shard` reads: all with `reads_all`, or else those that a listing lacks.
     pub async fn repair_entries(&self, shard: &ShardView, reads_all: bool) -> Result<Vec<DamageReport>, ArchiveError> {
         let mut repairs = Vec::new();
         for source in self.list_sources(shard).await? {
-            let [originals, mirrors] = self.list_entry_copies(source, 0).await?;
-            let names = if reads_all { &originals | &mirrors } else { &originals ^ &mirrors };
-            repairs.extend(names.into_iter().map(|name| self.repair_entry(source, name)));
+            let mut entries = self.list_entry_copies(source, 0).await?;
+            entries.retain(|_, copy_count| reads_all || *copy_count < COPY_PREFIXES.len());
+            repairs.extend(entries.into_keys().map(|name| self.repair_entry(source, name)));
         }
         let reports: Vec<_> = stream::iter(repairs).buffered(MAX_CONCURRENT_READS).try_collect().await?;
         Ok(reports.into_iter().flatten().collect())

@@ -1,10 +1,11 @@
 //! Objects that hold secrets. Each is a format version, a nonce, and its zstd frame in AES-256-GCM.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use bytes::Bytes;
 use cbb_platform::{Platform, WorkClass};
-use cbb_storage::cold::ObjectName;
 
 use crate::objects::Objects;
 use crate::{ArchiveError, Backend};
@@ -47,24 +48,52 @@ impl EncryptedObjects {
         self.objects.write_verified(path, bytes).await.map(|_| byte_count)
     }
 
-    /// Returns the contents of `path`, or nothing if it is missing or not authentic.
+    /// Returns the contents of `path`, or nothing if every version is missing or not authentic. It makes a noncurrent
+    /// version current again, so that no lifecycle rule removes it.
     pub async fn read(&self, path: &str) -> Result<Option<Vec<u8>>, ArchiveError> {
-        let bytes = match self.objects.read(&ObjectName::new_current(path)).await {
-            Err(ArchiveError::Damaged { .. }) => return Ok(None),
-            result => result?,
+        match async { self.decrypt(path, self.objects.read(path).await?).await }.await {
+            Err(ArchiveError::Damaged { .. }) => {}
+            result => return result.map(Some),
+        }
+        let Some((contents, bytes)) = self.objects.read_noncurrent(path, |bytes| self.decrypt(path, bytes)).await?
+        else {
+            return Ok(None);
         };
+        self.objects.write_verified(path.to_owned(), bytes).await.map(|_| Some(contents))
+    }
+
+    async fn decrypt(&self, path: &str, bytes: Bytes) -> Result<Vec<u8>, ArchiveError> {
         let (key, aad) = (self.key.clone(), Aad::from(path.to_owned()));
         let decrypt = move || {
             let (nonce, body) = bytes.strip_prefix(&[FORMAT_VERSION])?.split_first_chunk::<NONCE_LEN>()?;
             let mut body = body.to_vec();
             zstd::decode_all(&*key.open_in_place(Nonce::assume_unique_for_key(*nonce), aad, &mut body).ok()?).ok()
         };
-        Ok(self.platform.run_blocking(WorkClass::Repair, decrypt).await)
+        let contents = self.platform.run_blocking(WorkClass::Repair, decrypt).await;
+        contents.ok_or_else(|| ArchiveError::Damaged { path: path.to_owned(), reason: "it is not authentic".into() })
     }
 
-    /// Returns the paths below `prefix`, in order.
+    /// Returns the paths below `prefix`, including those behind a delete marker, in order.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, ArchiveError> {
-        self.objects.list(prefix, None).await
+        let mut paths = BTreeSet::from_iter(self.objects.list(prefix, None).await?);
+        paths.extend(self.objects.list_noncurrent_paths(prefix, None).await?);
+        Ok(Vec::from_iter(paths))
+    }
+
+    /// Like [`EncryptedObjects::list`], for a series whose older objects are deleted on purpose. Of the deleted
+    /// ones, it returns at most `deleted_count`, which sort after all others.
+    pub async fn list_series(&self, prefix: &str, deleted_count: usize) -> Result<Vec<String>, ArchiveError> {
+        let mut paths = self.objects.list(prefix, None).await?;
+        let start = paths.last().map(|path| &path[prefix.len() + 1..]);
+        let deleted = BTreeSet::from_iter(self.objects.list_noncurrent_paths(prefix, start).await?);
+        let skipped_count = deleted.len().saturating_sub(deleted_count);
+        paths.extend(deleted.into_iter().skip(skipped_count));
+        Ok(paths)
+    }
+
+    /// Writes the archive's identity marker again if a delete marker hides it.
+    pub async fn undelete_identity_marker(&self) -> Result<(), ArchiveError> {
+        self.objects.undelete_identity_marker().await.map(drop)
     }
 
     /// Deletes the object at `path`, if there is one.

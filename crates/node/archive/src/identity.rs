@@ -78,8 +78,15 @@ impl Context {
         }
     }
 
-    /// Writes a deleted marker again, if the archive has every sampled object.
+    /// Writes a deleted marker again, if the archive has an earlier version of it, or every sampled object.
     pub async fn repair_identity(&self) -> Result<Option<DamageReport>, ArchiveError> {
+        let describe = |path| {
+            let reason = "it was missing".into();
+            Some(DamageReport { kind: DamageKind::RepairedArchive, path, reason, ranges: Vec::new() })
+        };
+        if let Some(path) = self.objects.undelete_identity_marker().await? {
+            return Ok(describe(path));
+        }
         let result = self.check_identity().await;
         let (Err(ArchiveError::Identity(_)), Some(id)) = (&result, self.cluster.get_archive_id()) else {
             return result.map(|()| None);
@@ -89,8 +96,7 @@ impl Context {
             return result.map(|()| None);
         }
         self.objects.write_identity_marker(id).await?;
-        let (path, reason) = (get_marker_path(id), "it was missing".into());
-        Ok(Some(DamageReport { kind: DamageKind::RepairedArchive, path, reason, ranges: Vec::new() }))
+        Ok(describe(get_marker_path(id)))
     }
 }
 

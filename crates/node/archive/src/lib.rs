@@ -29,6 +29,7 @@ mod retention;
 mod salts;
 mod scrub;
 mod unit_reader;
+mod versions;
 mod writer;
 
 pub use archive::{Archive, ArchiveOptions, ArchiveStats, PassReport};

@@ -23,6 +23,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const READ_BACK_BYTES: usize = 8 << 20;
 const MAX_CONCURRENT_READ_BACKS: usize = 4;
 const SECTOR_BYTES: u64 = 512;
+const VERSION_LISTING_DENIED: &str = "the credentials lack the permission `ListBucketVersions`";
 
 /// The prefix of all objects with records.
 pub(crate) const OBJECTS_PREFIX: &str = "objects";
@@ -48,6 +49,10 @@ fn describe_failure(operation: &'static str, path: &str, error: impl ToString) -
     ArchiveError::Request { operation, path: path.to_owned(), reason: error.to_string() }
 }
 
+pub(crate) fn describe_denied_listing(path: &str) -> ArchiveError {
+    describe_failure("list the versions of", path, VERSION_LISTING_DENIED)
+}
+
 /// Whether a bad sector below a directory has caused `error`.
 fn has_media_error(error: &Error) -> bool {
     let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source());
@@ -61,7 +66,7 @@ pub(crate) struct Objects {
     backend: Backend,
     get_archive_id: Box<dyn Fn() -> Option<u64> + Send + Sync>,
     injected_read_delay: Duration,
-    /// The versions that are damaged or missing, and whose object's current version has been verified.
+    /// The versions that could not be read, so that reads go to the current one. A repair makes that intact.
     superseded_versions: Mutex<BTreeSet<ObjectName>>,
 }
 
@@ -126,7 +131,7 @@ impl Objects {
     }
 
     /// Returns the version that has the bytes of `object`.
-    pub fn resolve_version(&self, object: &ObjectName) -> ObjectName {
+    fn resolve_version(&self, object: &ObjectName) -> ObjectName {
         let is_superseded = self.superseded_versions.lock().contains(object);
         if is_superseded { ObjectName::new_current(&object.path) } else { object.clone() }
     }
@@ -178,15 +183,6 @@ impl Objects {
     /// Like [`Objects::has_object`], and fails if the object is absent from a backend that is not the cluster's archive.
     pub async fn confirm_object(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
         if self.has_object(object).await? { Ok(true) } else { self.check_location().await.map(|()| false) }
-    }
-
-    /// Whether reads of `object` return its current version.
-    pub async fn is_current_version(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
-        if self.resolve_version(object).version.is_none() {
-            return Ok(true);
-        }
-        let current = self.get_metadata(&ObjectName::new_current(&object.path)).await?;
-        Ok(current.is_some_and(|current| current.version == object.version))
     }
 
     async fn upload(&self, path: String, payload: PutPayload) -> Result<ObjectName, ArchiveError> {
@@ -266,17 +262,87 @@ impl Objects {
             .unwrap_or_else(|_| Err(ColdError::Unavailable(describe(format!("no reply in {READ_TIMEOUT:?}")))))
     }
 
-    /// Reads a whole object. A missing one counts as damaged.
-    pub async fn read(&self, object: &ObjectName) -> Result<Bytes, ArchiveError> {
-        match self.get(object, GetOptions::new()).await {
-            Ok((_, bytes)) => Ok(bytes),
+    /// Reads all of exactly the version `object`, and returns whether it had a bad sector. A missing one counts as damaged.
+    pub async fn read_version(&self, object: &ObjectName) -> Result<(Bytes, bool), ArchiveError> {
+        match self.get_version(object, GetOptions::new()).await {
+            Ok((_, bytes)) => Ok((bytes, false)),
             Err(Error::NotFound { .. }) => {
                 self.check_location().await?;
                 Err(ArchiveError::Damaged { path: object.path.clone(), reason: "it is missing".into() })
             }
-            Err(error) if has_media_error(&error) => self.salvage(object).await,
+            Err(error) if has_media_error(&error) => Ok((self.salvage(object).await?, true)),
             Err(error) => Err(describe_failure("read", &object.path, error)),
         }
+    }
+
+    /// Reads the current version of `path`. A missing one counts as damaged.
+    pub async fn read(&self, path: &str) -> Result<Bytes, ArchiveError> {
+        Ok(self.read_version(&ObjectName::new_current(path)).await?.0)
+    }
+
+    /// Returns the newest noncurrent version of `path` that `decode` does not call damaged, with its encoding.
+    pub async fn read_noncurrent<T, F: Future<Output = Result<T, ArchiveError>>>(
+        &self,
+        path: &str,
+        decode: impl Fn(Bytes) -> F,
+    ) -> Result<Option<(T, Bytes)>, ArchiveError> {
+        for version in self.list_noncurrent_versions(path).await?.unwrap_or_default() {
+            let read = async {
+                let (bytes, _) = self.read_version(&version).await?;
+                Ok((decode(bytes.clone()).await?, bytes))
+            };
+            match read.await {
+                Err(ArchiveError::Damaged { .. }) => {}
+                result => return result.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    /// As [`crate::versions::VersionLister::list_noncurrent`], for any backend.
+    async fn list_noncurrent(
+        &self,
+        prefix: &str,
+        start: Option<&str>,
+    ) -> Result<Option<Vec<ObjectName>>, ArchiveError> {
+        let Some(lister) = self.backend.get_version_lister() else { return Ok(Some(Vec::new())) };
+        let result = lister.list_noncurrent(prefix, start).await;
+        result.map_err(|error| describe_failure("list the versions of", prefix, format!("{error:#}")))
+    }
+
+    /// Returns the noncurrent versions of `path`, newest first, unless the store refuses to list them.
+    pub async fn list_noncurrent_versions(&self, path: &str) -> Result<Option<Vec<ObjectName>>, ArchiveError> {
+        let versions = self.list_noncurrent(path, None).await?;
+        Ok(versions.map(|versions| versions.into_iter().filter(|version| version.path == path).collect()))
+    }
+
+    /// Like [`Objects::list`], for the paths with a noncurrent version. A deleted file has only those.
+    pub async fn list_noncurrent_paths(&self, prefix: &str, start: Option<&str>) -> Result<Vec<String>, ArchiveError> {
+        let start = start.map(|start| format!("{prefix}/{start}"));
+        let versions = self.list_noncurrent(&format!("{prefix}/"), start.as_deref()).await?;
+        Ok(versions.into_iter().flatten().map(|version| version.path).collect())
+    }
+
+    /// Fails if the bucket is versioned, and refuses to list the versions.
+    pub async fn check_version_listing(&self) -> Result<(), ArchiveError> {
+        let Some(path) = (self.get_archive_id)().map(get_marker_path) else { return Ok(()) };
+        let marker = self.get_metadata(&ObjectName::new_current(&path)).await?;
+        if marker.is_some_and(|it| it.version.is_some()) && self.list_noncurrent_versions(&path).await?.is_none() {
+            return Err(describe_denied_listing(&path));
+        }
+        Ok(())
+    }
+
+    /// Writes the identity marker again if a delete marker hides it, and returns its path then.
+    pub async fn undelete_identity_marker(&self) -> Result<Option<String>, ArchiveError> {
+        let Some(id) = (self.get_archive_id)() else { return Ok(None) };
+        let path = get_marker_path(id);
+        if !matches!(self.find_identity_marker(id).await, Err(ArchiveError::Identity(_)))
+            || self.list_noncurrent_versions(&path).await?.is_none_or(|versions| versions.is_empty())
+        {
+            return Ok(None);
+        }
+        self.write_identity_marker(id).await.map(|()| Some(path))
     }
 
     /// Reads a file of a directory by bisection, with zeros for the sectors that the disk has lost.

@@ -1,18 +1,22 @@
-//! Stores the parity of shared objects, and repairs damaged objects with it.
+//! Stores the parity of shared objects, and repairs damaged objects with it or from their noncurrent versions.
+//!
+//! Neither a version's id nor a parity shows that bytes are the original ones, so a repair writes only bytes in
+//! which it has verified the extent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cbb_platform::WorkClass;
-use cbb_storage::cold::{Chunks, ObjectName};
+use cbb_storage::cold::{Chunks, Extent, ObjectName};
 use cbb_storage::{DamageKind, DamageReport};
 use tokio::time::Instant;
 
 use crate::ArchiveError;
 use crate::archive::Context;
 use crate::envelope::{decode_envelope, encode_envelope};
-use crate::objects::get_parity_path;
+use crate::objects::{describe_denied_listing, get_parity_path};
 use crate::parity::Parity;
 
 /// A repair reads the whole object, so reads that fail within this time share its result.
@@ -38,7 +42,19 @@ impl Context {
     /// Reads the parity of the object at `path`.
     pub async fn read_parity(&self, path: &str) -> Result<Parity, ArchiveError> {
         let path = get_parity_path(path);
-        decode_envelope(&path, &self.objects.read(&ObjectName::new_current(&path)).await?)
+        decode_envelope(&path, &self.objects.read(&path).await?)
+    }
+
+    /// Returns the newest intact version of the parity of the object at `path`.
+    async fn find_parity(&self, path: &str) -> Result<Option<Arc<Parity>>, ArchiveError> {
+        let parity = match self.read_parity(path).await {
+            Err(ArchiveError::Damaged { path, .. }) => {
+                let decode = |bytes: Bytes| std::future::ready(decode_envelope(&path, &bytes));
+                self.objects.read_noncurrent(&path, decode).await?.map(|(parity, _)| parity)
+            }
+            result => Some(result?),
+        };
+        Ok(parity.map(Arc::new))
     }
 
     /// Reports the damage of `object` that `reason` describes, with the `result` of its repair.
@@ -52,40 +68,70 @@ impl Context {
         report
     }
 
-    /// Makes reads of `object` return its original bytes again.
-    pub async fn repair_object(&self, object: &ObjectName) -> Result<(), ArchiveError> {
+    /// Makes reads of `extent` return its original bytes again. It fails with [`ArchiveError::Damaged`] only if it has
+    /// read every version of the object.
+    pub async fn repair_object(&self, extent: &Extent) -> Result<(), ArchiveError> {
         let mut repairs = self.recent_repairs.lock().await;
         repairs.retain(|_, (completed_at, _)| completed_at.elapsed() < RESULT_LIFETIME);
-        if let Some((_, result)) = repairs.get(&object.path) {
+        if let Some((_, result)) = repairs.get(&extent.object.path) {
             return result.clone();
         }
-        let result = self.restore_current_version(object).await.map(drop);
+        let result = self.restore_current_version(extent).await;
         if result.is_ok() {
-            self.objects.prefer_current_version(object);
+            self.objects.prefer_current_version(&extent.object);
         }
-        repairs.insert(object.path.clone(), (Instant::now(), result.clone()));
+        repairs.insert(extent.object.path.clone(), (Instant::now(), result.clone()));
         result
     }
 
-    /// Restores the current version of `object` from itself, or else from the version that the catalogue names.
-    /// Returns whether it had to be written.
-    pub async fn restore_current_version(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
-        let parity = Arc::new(self.read_parity(&object.path).await?);
-        match self.restore_from(&ObjectName::new_current(&object.path), parity.clone()).await {
-            Err(ArchiveError::Damaged { .. }) if object.version.is_some() => self.restore_from(object, parity).await,
-            result => result,
-        }
+    /// Returns the original bytes of the object of `extent`, if `parity` restores them from `bytes`.
+    async fn apply_parity(&self, extent: &Extent, bytes: Bytes, parity: Option<Arc<Parity>>) -> Result<Bytes, String> {
+        let parity = parity.ok_or("its parity is missing or damaged")?;
+        let restore = move || parity.restore_object(bytes.to_vec());
+        let original = Bytes::from(self.platform.run_blocking(WorkClass::Repair, restore).await?);
+        self.store.verify_extent(extent, original.clone()).await.map_err(|error| error.to_string())?;
+        Ok(original)
     }
 
-    async fn restore_from(&self, source: &ObjectName, parity: Arc<Parity>) -> Result<bool, ArchiveError> {
-        let bytes = self.objects.read(source).await?;
-        let restore = move || parity.restore_object(bytes.to_vec()).map(|original| (original == bytes, original));
-        let result = self.platform.run_blocking(WorkClass::Repair, restore).await;
-        let (is_intact, original) = result.map_err(|reason| describe_damage(&source.path, reason))?;
-        let needs_write = !is_intact || source.version.is_some();
-        if needs_write {
-            self.objects.write_verified(source.path.clone(), original).await?;
+    async fn restore_current_version(&self, extent: &Extent) -> Result<(), ArchiveError> {
+        let path = &extent.object.path;
+        let (parity, listed) = (self.find_parity(path).await?, self.objects.list_noncurrent_versions(path).await?);
+        // Why a version that may be intact was not read.
+        let mut failure = listed.is_none().then(|| describe_denied_listing(path));
+        let noncurrent =
+            listed.unwrap_or_else(|| Vec::from_iter(extent.object.version.as_ref().map(|_| (*extent.object).clone())));
+        let (mut damage, mut verified) = (None, None);
+        for version in [ObjectName::new_current(path)].into_iter().chain(noncurrent) {
+            let (bytes, has_bad_sector) = match self.objects.read_version(&version).await {
+                Ok(reply) => reply,
+                Err(error) => {
+                    let cause = if matches!(error, ArchiveError::Damaged { .. }) { &mut damage } else { &mut failure };
+                    cause.get_or_insert(error);
+                    continue;
+                }
+            };
+            let is_current = version.version.is_none();
+            let reason = match self.apply_parity(extent, bytes.clone(), parity.clone()).await {
+                Ok(original) if is_current && original == bytes && !has_bad_sector => return Ok(()),
+                Ok(original) => return self.objects.write_verified(path.clone(), original).await.map(drop),
+                Err(reason) => reason,
+            };
+            if has_bad_sector {
+                let reason = format!("it has bad sectors: {reason}");
+                failure = Some(ArchiveError::Request { operation: "read", path: path.clone(), reason });
+            } else if verified.is_none() && self.store.verify_extent(extent, bytes.clone()).await.is_ok() {
+                verified = Some((is_current, bytes));
+            }
+            damage.get_or_insert(describe_damage(path, reason));
         }
-        Ok(needs_write)
+        match verified {
+            Some((true, _)) => Ok(()),
+            // The parity is lost, or was computed from other bytes.
+            Some((false, bytes)) => {
+                self.write_parity(path, bytes.clone().into()).await?;
+                self.objects.write_verified(path.clone(), bytes).await.map(drop)
+            }
+            None => Err(failure.or(damage).expect("the current version was tried")),
+        }
     }
 }

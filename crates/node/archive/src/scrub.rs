@@ -1,6 +1,6 @@
 //! Verifies the objects, their parity and the catalogue against this node's index.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_storage::cold::{Extent, ObjectName};
 use cbb_storage::{DamageKind, DamageReport, ScrubProgress};
@@ -18,8 +18,12 @@ impl Context {
         Ok(extents)
     }
 
-    /// Verifies `extent`, and again after a repair.
+    /// Verifies `extent`, and again after a repair. It reads the object's current version, because a lifecycle rule
+    /// may remove every other.
     async fn scrub_extent(&self, extent: &Extent) -> Result<Option<DamageReport>, ArchiveError> {
+        let mut extent = extent.clone();
+        extent.object = ObjectName::new_current(&extent.object.path).into();
+        let extent = &extent;
         let mut report = self.store.scrub_extent(extent).await?;
         if let Some(report) = report.as_mut().filter(|report| report.kind == DamageKind::RepairedArchive)
             && self.store.scrub_extent(extent).await?.is_some()
@@ -31,34 +35,28 @@ impl Context {
         Ok(report)
     }
 
-    /// Computes the parity of the verified `object` again if it is missing or damaged.
-    async fn repair_parity(&self, object: &ObjectName) -> Result<Option<DamageReport>, ArchiveError> {
-        let result = self.read_parity(&object.path).await;
-        let Err(ArchiveError::Damaged { path, reason }) = result else {
+    /// Computes the parity of the object at `path` again if it is missing or damaged, from bytes with intact `extents`.
+    async fn repair_parity(&self, path: &str, extents: &[&Extent]) -> Result<Option<DamageReport>, ArchiveError> {
+        let result = self.read_parity(path).await;
+        let Err(ArchiveError::Damaged { path: parity_path, reason }) = result else {
             return result.map(|_| None);
         };
-        let bytes = self.objects.read(&self.objects.resolve_version(object)).await?;
-        self.write_parity(&object.path, bytes.into()).await?;
-        Ok(Some(DamageReport { kind: DamageKind::RepairedArchive, path, reason, ranges: Vec::new() }))
-    }
-
-    /// Makes the verified `object` the current version again after a deletion or an overwrite, because a
-    /// lifecycle rule may remove every other version.
-    async fn repair_current_version(&self, object: &ObjectName) -> Result<Option<DamageReport>, ArchiveError> {
-        if self.objects.is_current_version(object).await? {
-            return Ok(None);
-        }
-        let reason = "its current version was deleted or overwritten".into();
-        match self.restore_current_version(object).await {
-            Ok(false) => Ok(None),
-            result @ (Ok(true) | Err(ArchiveError::Damaged { .. })) => {
-                Ok(Some(self.report_repair(object, reason, result.map(drop))))
+        let bytes = match self.objects.read(path).await {
+            // Retention on another node has replaced it.
+            Err(ArchiveError::Damaged { .. }) if extents.iter().all(|it| self.store.is_extent_superseded(it)) => {
+                return Ok(None);
             }
-            Err(error) => Err(error),
+            result => result?,
+        };
+        for extent in extents {
+            let result = self.store.verify_extent(extent, bytes.clone()).await;
+            result.map_err(|error| ArchiveError::Damaged { path: path.to_owned(), reason: error.to_string() })?;
         }
+        self.write_parity(path, bytes.into()).await?;
+        Ok(Some(DamageReport { kind: DamageKind::RepairedArchive, path: parity_path, reason, ranges: Vec::new() }))
     }
 
-    /// Verifies `extents`, and the parity and the current version of their objects.
+    /// Verifies `extents`, and the parity of their objects.
     async fn scrub_objects(
         &self,
         extents: &[Extent],
@@ -70,11 +68,15 @@ impl Context {
             progress.checked_bytes += extent.byte_count;
             report_progress(progress);
         }
-        for object in BTreeSet::from_iter(extents.iter().map(|extent| extent.object.clone())) {
-            if self.is_shared && progress.damage.iter().all(|report| report.path != object.path) {
-                progress.damage.extend(self.repair_parity(&object).await?);
-                progress.damage.extend(self.repair_current_version(&object).await?);
-            }
+        let mut objects = BTreeMap::<&str, Vec<_>>::new();
+        for extent in extents.iter().filter(|_| self.is_shared) {
+            objects.entry(&extent.object.path).or_default().push(extent);
+        }
+        for report in progress.damage.iter().filter(|report| report.kind == DamageKind::Archive) {
+            objects.remove(report.path.as_str());
+        }
+        for (path, extents) in objects {
+            progress.damage.extend(self.repair_parity(path, &extents).await?);
         }
         Ok(())
     }

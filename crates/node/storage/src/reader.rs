@@ -3,21 +3,17 @@
 use std::sync::Arc;
 
 use cbb_format::{SequenceRange, StreamKey};
-use cbb_platform::WorkClass;
 use futures::future::{BoxFuture, join_all};
-use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::cold::{ColdError, ColdReader, Extent};
-use crate::directory::FileId;
 use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::index::{Entry, Interrupt, PinnedPages, Search, Target};
+use crate::index::{Entry, Interrupt, PinnedPages, Search};
 use crate::tables::Tables;
 use crate::{DamageKind, DamageReport, StoreError};
 
 /// How often an operation starts again because files were replaced under it.
 pub(crate) const MAX_ATTEMPTS: usize = 16;
-const MAX_CONCURRENT_SCRUB_READS: usize = 8;
 
 tokio::task_local! {
     /// Set while an import reads held records. It holds the locks that another import would wait for.
@@ -173,31 +169,14 @@ impl Reader {
             return Ok(self.tables.discard_blocks(vec![(extent, ReadError::Damaged(reason))]).await?.pop());
         }
         // A repair can outlast the query that found the damage.
-        let object = extent.object.unwrap_or_default();
-        self.disk.run_detached(async move { Ok(Some(tier.handle_damage(&object, reason).await)) }).await
+        let (_, extent) = Extent::from_entry(&extent).expect("the search reads no pages of extents");
+        self.disk.run_detached(async move { Ok(Some(tier.handle_damage(&extent, reason).await)) }).await
     }
 
     pub async fn scrub_extent(&self, extent: &Extent) -> Result<Option<DamageReport>, StoreError> {
-        let mut level = vec![extent.to_entry(0, FileId::default())];
-        while !level.is_empty() {
-            if let Err(error) = self.cold.fetch_digests(&level).await {
-                return self.repair_extent(&level[0], error).await;
-            }
-            let check = |entry: Entry| async move {
-                let children = match entry.target {
-                    Target::ColdBlock { .. } => {
-                        (self.cold.fetch_block(&entry, WorkClass::Background).await).map(|_| Vec::new())
-                    }
-                    _ => self.cold.fetch_page(&entry).await.map(|page| page.to_vec()),
-                };
-                children.map_err(|error| Box::new((entry, error)))
-            };
-            let checks = stream::iter(level).map(check).buffered(MAX_CONCURRENT_SCRUB_READS);
-            level = match checks.try_concat().await {
-                Ok(children) => children,
-                Err(failure) => return self.repair_extent(&failure.0, failure.1).await,
-            };
+        match self.cold.verify_extent(extent).await {
+            Ok(()) => Ok(None),
+            Err(failure) => self.repair_extent(&failure.0, failure.1).await,
         }
-        Ok(None)
     }
 }

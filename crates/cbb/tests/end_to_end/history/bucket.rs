@@ -96,6 +96,14 @@ async fn catalogue_is_read_beyond_the_first_page_of_its_listing() {
     erase_stores(&cluster).await;
     assert!(proxy.continuation_count.load(Ordering::Relaxed) > 0);
     assert_eq!(run_query(&cluster, &second.selection).await["events"], second.events);
+
+    // They also fill the first page of versions.
+    store.enable_versioning().await;
+    for path in find_objects(&bucket, "/000000000001-").await {
+        bucket.delete(&path).await.unwrap();
+    }
+    erase_stores(&cluster).await;
+    assert_eq!(run_query(&cluster, &second.selection).await["events"], second.events);
 }
 
 #[tokio::test]

@@ -28,6 +28,10 @@ pub enum Fault {
     StalledCommit,
     /// A request that names a version gets status 400, as from MinIO for another store's id.
     UnknownVersions,
+    /// After a read of a parity, a request that names a version gets status 503.
+    ThrottledVersions,
+    /// A listing of versions gets status 403.
+    DeniedVersionListing,
 }
 
 pub struct FaultyProxy {
@@ -74,6 +78,17 @@ impl FaultyProxy {
             }
             Some(Fault::UnknownVersions) if url.contains("versionId=") => {
                 return Some(StatusCode::BAD_REQUEST.into_response());
+            }
+            Some(Fault::ThrottledVersions) if url.contains("/parity/") => {
+                self.read_count.fetch_add(1, Ordering::Relaxed);
+            }
+            Some(Fault::ThrottledVersions)
+                if url.contains("versionId=") && self.read_count.load(Ordering::Relaxed) > 0 =>
+            {
+                return Some(StatusCode::SERVICE_UNAVAILABLE.into_response());
+            }
+            Some(Fault::DeniedVersionListing) if url.contains("versions=") => {
+                return Some(StatusCode::FORBIDDEN.into_response());
             }
             Some(Fault::StalledCommit) if is_upload && url.contains("/catalog/") => std::future::pending().await,
             _ => {}

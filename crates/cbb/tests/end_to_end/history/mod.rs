@@ -13,6 +13,7 @@ mod seaweed;
 mod tiers;
 mod unreadable;
 mod unreadable_answers;
+mod versions;
 
 use std::path::{Path, PathBuf};
 

@@ -41,7 +41,8 @@ pub(super) struct ArchivedState {
 /// Returns the number and the path of each copy, oldest first.
 pub(super) async fn list_copies(objects: &EncryptedObjects) -> Result<Vec<(u64, String)>, ArchiveError> {
     let parse_number = |path: &str| path.rsplit_once('/')?.1.split_once('-')?.0.parse().ok();
-    Ok(objects.list(PREFIX).await?.into_iter().filter_map(|path| Some((parse_number(&path)?, path))).collect())
+    let paths = objects.list_series(PREFIX, KEPT_COPY_COUNT + 1).await?;
+    Ok(paths.into_iter().filter_map(|path| Some((parse_number(&path)?, path))).collect())
 }
 
 /// Returns the latest intact one of `copies`, and the paths of the later ones.

@@ -160,6 +160,7 @@ impl Backup {
             return Ok(Vec::new());
         };
         let get_position = |state: &ControlState| (state.state_archive.reserved_number, state.version);
+        objects.undelete_identity_marker().await?;
         let copies = list_copies(&objects).await?;
         let (latest, damaged_paths) = read_latest_copy(&objects, &copies).await?;
         if let Some(copy) = latest.filter(|copy| get_position(&copy.state) > get_position(&self.state)) {

@@ -185,4 +185,9 @@ impl Store {
     pub async fn scrub_extent(&self, extent: &Extent) -> Result<Option<DamageReport>, StoreError> {
         self.reader.scrub_extent(extent).await
     }
+
+    /// Verifies every page and block of `extent` in `object`, which is a candidate for its object's bytes.
+    pub async fn verify_extent(&self, extent: &Extent, object: bytes::Bytes) -> Result<(), ColdError> {
+        self.reader.cold.with_object(object).verify_extent(extent).await.map_err(|failure| failure.1)
+    }
 }

@@ -1,21 +1,24 @@
 //! Reads the pages and blocks of extents.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::{Buf, Bytes};
 use cbb_format::codec::verify_checksum;
 use cbb_format::{SequenceRange, StoredRecord};
 use cbb_platform::{Platform, WorkClass};
+use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{ColdError, ColdTier};
+use super::{ColdError, ColdTier, Extent};
 use crate::block_read::check_block_ends;
 use crate::cache::WeightedCache;
-use crate::directory::Location;
+use crate::directory::{FileId, Location};
 use crate::error::ReadError;
 use crate::index::{Entry, Page, Target, decode_page};
 
 /// Digests that are closer than this are read with one request.
 const MAX_SKIPPED_BYTES: u64 = 64 << 10;
+const MAX_CONCURRENT_SCRUB_READS: usize = 8;
 
 /// Returns the start and the end of the encoded digests of `block` in its object.
 fn locate_digests(block: &Entry) -> Option<(&Entry, u64, u64)> {
@@ -38,11 +41,18 @@ pub(crate) struct ColdReader {
     platform: Platform,
     pub tier: OnceLock<Weak<dyn ColdTier>>,
     block_cache: WeightedCache<Location, Arc<[StoredRecord]>>,
+    /// If present, every read is of these bytes.
+    object: Option<Bytes>,
 }
 
 impl ColdReader {
     pub fn new(platform: Platform, cache_bytes: usize) -> Self {
-        Self { platform, tier: OnceLock::new(), block_cache: WeightedCache::new(cache_bytes) }
+        Self { platform, tier: OnceLock::new(), block_cache: WeightedCache::new(cache_bytes), object: None }
+    }
+
+    /// Returns a reader of `object`, which is in memory.
+    pub fn with_object(&self, object: Bytes) -> Self {
+        Self { tier: self.tier.clone(), object: Some(object), ..Self::new(self.platform.clone(), 0) }
     }
 
     pub fn get_tier(&self) -> Result<Arc<dyn ColdTier>, ColdError> {
@@ -53,11 +63,40 @@ impl ColdReader {
         self.get_tier().is_ok_and(|tier| tier.is_shared())
     }
 
+    async fn fetch_range(&self, entry: &Entry, range: Range<u64>) -> Result<Bytes, ColdError> {
+        match &self.object {
+            None => {
+                self.get_tier()?.read_bytes(entry.object.as_ref().expect("a cold entry has an object"), range).await
+            }
+            Some(object) if range.end <= object.len() as u64 => {
+                Ok(object.slice(range.start as usize..range.end as usize))
+            }
+            Some(object) => Err(ColdError::Damaged(format!("the object is truncated to {} bytes", object.len()))),
+        }
+    }
+
     async fn fetch_bytes(&self, entry: &Entry) -> Result<Bytes, ColdError> {
-        let object = entry.object.as_ref().expect("a cold entry has an object");
         let start = entry.location.offset;
-        let range = start..start.saturating_add(entry.location.length.into());
-        self.get_tier()?.read_bytes(object, range).await
+        self.fetch_range(entry, start..start.saturating_add(entry.location.length.into())).await
+    }
+
+    /// Reads every page, digest and block of `extent`, and returns the first that fails.
+    pub async fn verify_extent(&self, extent: &Extent) -> Result<(), Box<(Entry, ColdError)>> {
+        let mut level = vec![extent.to_entry(0, FileId::default())];
+        while !level.is_empty() {
+            self.fetch_digests(&level).await.map_err(|error| Box::new((level[0].clone(), error)))?;
+            let check = |entry: Entry| async move {
+                let children = match entry.target {
+                    Target::ColdBlock { .. } => {
+                        self.fetch_block(&entry, WorkClass::Background).await.map(|_| Vec::new())
+                    }
+                    _ => self.fetch_page(&entry).await.map(|page| page.to_vec()),
+                };
+                children.map_err(|error| Box::new((entry, error)))
+            };
+            level = stream::iter(level).map(check).buffered(MAX_CONCURRENT_SCRUB_READS).try_concat().await?;
+        }
+        Ok(())
     }
 
     /// Fetches the children of `parent`, which inherit its object and its layer on this node.
@@ -125,8 +164,7 @@ impl ColdReader {
         }));
         for group in groups {
             let ((first, offset, _), (_, _, group_end)) = (group[0], group[group.len() - 1]);
-            let object = first.object.as_ref().expect("a cold entry has an object");
-            let bytes = self.get_tier()?.read_bytes(object, offset..group_end).await?;
+            let bytes = self.fetch_range(first, offset..group_end).await?;
             for (block, start, end) in group {
                 let mut digests = bytes.slice((start - offset) as usize..(end - offset) as usize);
                 let checksum = digests.get_u32_le();

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use cbb_format::{FormatError, RobotId, StoredRecord};
 use serde::{Deserialize, Serialize};
 
+use super::Extent;
 use crate::{DamageReport, StoreError};
 
 /// Identifies one immutable object.
@@ -74,8 +75,8 @@ pub trait ColdTier: Send + Sync {
     /// Decodes and verifies the bytes of a [`ColdBlock`]. It blocks.
     fn decode_block(&self, bytes: &Bytes) -> Result<Vec<StoredRecord>, FormatError>;
 
-    /// Tries to repair the shared `object`, and reports the result.
-    async fn handle_damage(&self, object: &ObjectName, reason: String) -> DamageReport;
+    /// Tries to repair the shared object of `extent`, and reports the result.
+    async fn handle_damage(&self, extent: &Extent, reason: String) -> DamageReport;
 
     /// Whether the store has a position in the catalogue that is still valid.
     fn has_imported_catalog(&self) -> bool;

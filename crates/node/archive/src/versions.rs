@@ -1,0 +1,113 @@
+//! S3's `ListObjectVersions`, for which `object_store` has no call.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_storage::cold::ObjectName;
+use http::StatusCode;
+use object_store::ClientOptions;
+use object_store::aws::{AwsAuthorizer, AwsCredential};
+use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestConnector};
+use object_store::path::Path;
+use serde::Deserialize;
+use url::Url;
+
+use crate::backend::MAX_RETRIES;
+use crate::{ArchiveError, S3Options};
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct Page {
+    is_truncated: bool,
+    next_key_marker: String,
+    next_version_id_marker: String,
+    #[serde(rename = "Version")]
+    versions: Vec<Version>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Version {
+    key: String,
+    version_id: String,
+    is_latest: bool,
+}
+
+/// Lists the versions that a delete marker or an overwrite has made noncurrent.
+#[derive(Debug)]
+pub(crate) struct VersionLister {
+    client: HttpClient,
+    credential: AwsCredential,
+    region: String,
+    bucket_url: Url,
+    /// The start of every key of the archive.
+    key_prefix: String,
+}
+
+impl VersionLister {
+    pub fn new(options: &S3Options, client: &ClientOptions, prefix: &str) -> Result<Self, ArchiveError> {
+        let endpoint =
+            options.endpoint.clone().unwrap_or_else(|| format!("https://s3.{}.amazonaws.com", options.region));
+        let bucket_url = Url::parse(&format!("{}/{}", endpoint.trim_end_matches('/'), options.bucket));
+        let (key_id, secret_key) = (options.access_key_id.clone(), options.secret_access_key.clone());
+        Ok(Self {
+            client: ReqwestConnector {}.connect(client).map_err(|error| ArchiveError::Config(error.to_string()))?,
+            credential: AwsCredential { key_id, secret_key, token: None },
+            region: options.region.clone(),
+            bucket_url: bucket_url.map_err(|error| ArchiveError::Config(format!("the bucket's URL: {error}")))?,
+            key_prefix: Path::from(prefix).parts().map(|part| format!("{}/", part.as_ref())).collect(),
+        })
+    }
+
+    async fn send_request(&self, url: &Url) -> anyhow::Result<(StatusCode, Bytes)> {
+        let mut request = http::Request::get(url.as_str()).body(HttpRequestBody::empty())?;
+        AwsAuthorizer::new(&self.credential, "s3", &self.region).try_authorize(&mut request, None)?;
+        let response = self.client.execute(request).await?;
+        Ok((response.status(), response.into_body().bytes().await?))
+    }
+
+    async fn send_with_retries(&self, url: &Url) -> anyhow::Result<(StatusCode, Bytes)> {
+        let is_transient = |status: StatusCode| matches!(status.as_u16(), 408 | 429 | 500 | 502..);
+        for retry_count in 0..MAX_RETRIES {
+            match self.send_request(url).await {
+                Ok(reply) if !is_transient(reply.0) => return Ok(reply),
+                _ => tokio::time::sleep(FIRST_RETRY_DELAY * (1 << retry_count)).await,
+            }
+        }
+        self.send_request(url).await
+    }
+
+    /// Returns the noncurrent versions whose paths start with `prefix` and sort after `start`, by path and then newest
+    /// first. Returns nothing if the credentials lack the permission.
+    pub async fn list_noncurrent(&self, prefix: &str, start: Option<&str>) -> anyhow::Result<Option<Vec<ObjectName>>> {
+        let get_key = |path: &str| format!("{}{path}", self.key_prefix);
+        let (mut names, mut markers) = (Vec::new(), [start.map(get_key).unwrap_or_default(), String::new()]);
+        loop {
+            let mut url = self.bucket_url.clone();
+            let parameters = ["key-marker", "version-id-marker"].into_iter().zip(&markers);
+            (url.query_pairs_mut().extend_pairs([("versions", ""), ("prefix", &get_key(prefix))]))
+                .extend_pairs(parameters.filter(|(_, marker)| !marker.is_empty()));
+            let page: Page = match self.send_with_retries(&url).await? {
+                (StatusCode::OK, body) => quick_xml::de::from_reader(&body[..])?,
+                (StatusCode::FORBIDDEN, _) => return Ok(None),
+                // A store without the call has no versions.
+                (StatusCode::NOT_IMPLEMENTED | StatusCode::METHOD_NOT_ALLOWED, _) => Page::default(),
+                (status, body) => anyhow::bail!("status {status}: {}", String::from_utf8_lossy(&body)),
+            };
+            for Version { key, version_id, is_latest } in page.versions {
+                // SeaweedFS always calls the version from before versioning the latest.
+                let is_current = is_latest && version_id != "null";
+                let path = key.strip_prefix(&self.key_prefix).filter(|path| !is_current && Some(*path) > start);
+                names.extend(path.map(|path| ObjectName { path: path.to_owned(), version: Some(version_id) }));
+            }
+            if !page.is_truncated {
+                return Ok(Some(names));
+            }
+            let next_markers = [page.next_key_marker, page.next_version_id_marker];
+            anyhow::ensure!(next_markers != markers, "the listing does not advance beyond markers={markers:?}");
+            markers = next_markers;
+        }
+    }
+}
