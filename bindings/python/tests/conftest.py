@@ -1,9 +1,11 @@
 """A real cluster for the tests of every route onto a robot. `cbb` must be on PATH."""
 
+import contextlib
 import itertools
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -39,6 +41,19 @@ def wait_until(description: str, probe: Callable[[], Value | None]) -> Value:
 def stop_process(process: subprocess.Popen[bytes], stop_signal: int = signal.SIGTERM) -> None:
     process.send_signal(stop_signal)
     assert process.wait(TIMEOUT_SECONDS) == 0
+
+
+@contextlib.contextmanager
+def pause_process(process: subprocess.Popen[bytes]) -> Iterator[None]:
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+    yield
+    process.send_signal(signal.SIGCONT)
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
 
 
 class Fleet:

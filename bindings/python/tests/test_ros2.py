@@ -3,24 +3,41 @@
 import base64
 import json
 import os
+import re
 import signal
 import sys
+import time
 from collections.abc import Iterator
+from datetime import UTC, datetime
+from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 import rclpy
-from conftest import REPOSITORY, Fleet, stop_process, wait_until
+from conftest import (
+    REPOSITORY,
+    Fleet,
+    find_free_port,
+    pause_process,
+    run_command,
+    stop_process,
+    wait_until,
+)
 from geometry_msgs.msg import PoseWithCovarianceStamped
-from rclpy.qos import DurabilityPolicy, QoSProfile
+from rclpy.qos import DurabilityPolicy, HistoryPolicy, QoSProfile, ReliabilityPolicy
 from rclpy.serialization import deserialize_message
 from std_msgs.msg import String
 
 import cbb
 from cbb.ros2 import RecordingPublisher, TokenSubscription, TopicRecorder
-from cbb.ros2.topic_reader import SUBSCRIPTION_DEPTH
+from cbb.ros2.continuity import ContinuityChecker
+from cbb.ros2.retained_entries import RETRY_INTERVAL_SECONDS
+from cbb.ros2.topic_reader import MAX_PAYLOAD_BYTES, SUBSCRIPTION_DEPTH
 
 EXAMPLE = REPOSITORY / "bindings/python/examples/ros2_reaction.py"
+LATCHED = QoSProfile(depth=1, durability=DurabilityPolicy.TRANSIENT_LOCAL)
+BEST_EFFORT = QoSProfile(depth=10, reliability=ReliabilityPolicy.BEST_EFFORT)
 
 
 @pytest.fixture(autouse=True)
@@ -150,3 +167,398 @@ def test_recorder_node_counts_what_overflows_its_queue(fleet: Fleet, node: Any) 
     assert len(fleet.list_events()) == 1 + SUBSCRIPTION_DEPTH
     incomplete = cbb.Client().run_query(fleet.create_selection()).incomplete
     assert "overflow" in {span["reason"] for span in incomplete}
+
+
+@pytest.mark.parametrize("names_publisher", [True, False], ids=["current", "b6ae856"])
+@pytest.mark.parametrize("has_other_publisher", [True, False], ids=["other", "own"])
+def test_only_an_announcement_of_the_same_publisher_is_cited(
+    fleet: Fleet, node: Any, names_publisher: bool, has_other_publisher: bool
+) -> None:
+    received: list[list[str]] = []
+    announcements: list[String] = []
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        # The remapping lets the test decide which message and announcement the subscriber gets.
+        rules = ["--ros-args", "-r", "/say/cbb_token:=/relayed"]
+        subscriber = rclpy.create_node("subscriber", cli_args=rules)
+        relay = node.create_publisher(String, "/relayed", 10)
+        TokenSubscription(subscriber, String, "/say", lambda _, it: received.append(it), 10, 2.0)
+        node.create_subscription(String, "/say/cbb_token", lambda it: announcements.append(it), 10)
+        qos = BEST_EFFORT if has_other_publisher else 10
+        receipt = RecordingPublisher(node, recorder, String, "/say", qos).publish(String(data="a"))
+        spin_until(node, "it is announced", lambda: announcements)
+        # As if that publication had lasted until after the next one.
+        fields = json.loads(announcements[0].data) | {"latest_ns": 1 << 62}
+        if not names_publisher:
+            fields.pop("publisher_id", None)
+        relay.publish(String(data=json.dumps(fields)))
+        if has_other_publisher:
+            node.create_publisher(String, "/say", 10).publish(String(data="a"))
+        spin_until(subscriber, "the message is delivered", lambda: received)
+        subscriber.destroy_node()
+    assert receipt is not None
+    assert received == [[] if has_other_publisher else [receipt.token]]
+
+
+def test_token_timeout_ignores_simulated_time(node: Any) -> None:
+    received: list[String] = []
+    node.set_parameters([rclpy.Parameter("use_sim_time", value=True)])
+    node.create_publisher(String, "/say/cbb_token", 10)
+    TokenSubscription(node, String, "/say", lambda message, _: received.append(message), 10)
+    node.create_publisher(String, "/say", 10).publish(String(data="stop"))
+    spin_until(node, "the message is delivered", lambda: received)
+    assert [message.data for message in received] == ["stop"]
+
+
+def test_newest_message_does_not_wait_behind_older_tokens(fleet: Fleet, node: Any) -> None:
+    received: list[list[str]] = []
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        TokenSubscription(node, String, "/say", lambda _, tokens: received.append(tokens), 1)
+        publisher = RecordingPublisher(node, recorder, String, "/say", 1)
+        *_, receipt = [publisher.publish(String(data=str(number))) for number in range(100)]
+        spin_until(node, "the message is delivered", lambda: received)
+    assert receipt is not None and received == [[receipt.token]]
+
+
+@pytest.mark.parametrize(("depth", "expected"), [(1, ["0", "9"]), (10, list("0123456789"))])
+def test_slow_callback_gets_what_a_plain_subscription_keeps(
+    node: Any, depth: int, expected: list[str]
+) -> None:
+    received: list[str] = []
+
+    def handle_message(message: String, _citations: list[str]) -> None:
+        received.append(message.data)
+        if message.data == "0":
+            for number in range(5, 10):
+                publisher.publish(String(data=str(number)))
+            time.sleep(time.monotonic() - start_time)  # It outlasts the arrival of all others.
+
+    node.create_publisher(String, "/say/cbb_token", 10)
+    TokenSubscription(node, String, "/say", handle_message, depth, 2.0)
+    publisher, start_time = node.create_publisher(String, "/say", 10), time.monotonic()
+    for number in range(5):
+        publisher.publish(String(data=str(number)))
+        for _ in range(10):
+            rclpy.spin_once(node, timeout_sec=0)
+    spin_until(node, "the last message is delivered", lambda: "9" in received)
+    assert received == expected
+
+
+def query_instant(fleet: Fleet, node: Any, instant: datetime) -> Any:
+    """Return the result for `instant`, once the robot has sealed past it."""
+    selection = cbb.Selection("plant", instant, instant, robots=fleet.robots)
+
+    def is_sealed() -> bool:
+        reasons = {span["reason"] for span in cbb.Client().run_query(selection).incomplete}
+        return reasons.isdisjoint({"not_sealed", "backlog_pending"})
+
+    spin_until(node, "the instant is sealed", is_sealed)
+    return cbb.Client().run_query(selection)
+
+
+def list_texts(events: list[dict[str, Any]]) -> list[str]:
+    payloads = [event["payload"] for event in events if event["type"].startswith("/")]
+    return sorted(deserialize_message(payload, String).data for payload in payloads)
+
+
+def list_texts_in_force(fleet: Fleet, node: Any) -> list[str]:
+    """Return the latched messages of the next covered instant."""
+
+    def query_covered_instant() -> list[Any]:
+        result = query_instant(fleet, node, datetime.now(UTC))
+        return [] if result.incomplete else [result]
+
+    (result,) = wait_until("the robot is covered", query_covered_instant)
+    return list_texts([event for event in result.to_arrow().to_pylist() if event["retained"]])
+
+
+def wait_for_text(fleet: Fleet, text: str) -> None:
+    wait_until(f"text={text} is saved", lambda: text in list_texts(fleet.list_events()))
+
+
+def wait_for_texts_in_force(fleet: Fleet, node: Any, expected: list[str]) -> None:
+    wait_until(f"{expected} are in force", lambda: list_texts_in_force(fleet, node) == expected)
+
+
+def start_recorder(fleet: Fleet, *arguments: str) -> Any:
+    return fleet.start_process(
+        "cbb-ros2-record", "--socket", fleet.start_agent("cart")[1], *arguments
+    )
+
+
+def test_latched_recording_publishers_stay_in_force_together(fleet: Fleet, node: Any) -> None:
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        for owner, text in [(node, "camera"), (node, "laser"), (rclpy.create_node("b"), "radar")]:
+            publisher = RecordingPublisher(owner, recorder, String, "/mounts", LATCHED)
+            publisher.publish(String(data=text))
+    sources = [event["source"] for event in fleet.list_events()]
+    assert sources[1:] == ["node=/test", "node=/b"] and not sources[0]
+
+
+@pytest.mark.parametrize("qos", [1, LATCHED], ids=["volatile", "latched"])
+def test_missed_first_message_is_declared(fleet: Fleet, node: Any, qos: Any) -> None:
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        TopicRecorder(node, recorder, ["/stop"])
+        publisher, instant = node.create_publisher(String, "/stop", qos), datetime.now(UTC)
+        publisher.publish(String(data="stop"))
+        publisher.publish(String(data="released"))
+        spin_until(node, "it is declared", lambda: query_instant(fleet, node, instant).incomplete)
+    assert "stop" not in list_texts(fleet.list_events())
+
+
+def test_first_message_to_an_existing_subscriber_is_recorded(fleet: Fleet, node: Any) -> None:
+    node.create_subscription(String, "/stop", lambda _: None, 10)
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        topic_recorder = TopicRecorder(node, recorder, ["/stop"])
+        spin_until(node, "it is subscribed", lambda: node.count_subscribers("/stop") == 2)
+        node.create_publisher(String, "/stop", 10).publish(String(data="stop"))
+        topic_recorder.close()
+    assert list_texts(fleet.list_events()) == ["stop"]
+
+
+def test_discovery_client_is_refused(
+    fleet: Fleet, node: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("ROS_DISCOVERY_SERVER", "127.0.0.1:1")  # The node has started without it.
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        with pytest.raises(cbb.CbbError, match="ROS_SUPER_CLIENT"):
+            TopicRecorder(node, recorder, ["/stop"])
+        monkeypatch.setenv("ROS_SUPER_CLIENT", "TRUE")
+        TopicRecorder(node, recorder, ["/stop"]).close()
+
+
+LOOPBACK_PROFILE = """<profiles xmlns="http://www.eprosima.com">
+<transport_descriptors><transport_descriptor><transport_id>loopback</transport_id><type>UDPv4</type>
+<interfaceWhiteList><address>127.0.0.1</address></interfaceWhiteList>
+</transport_descriptor></transport_descriptors>
+<participant profile_name="default" is_default_profile="true"><rtps>
+<userTransports><transport_id>loopback</transport_id></userTransports>
+<useBuiltinTransports>false</useBuiltinTransports>{settings}</rtps></participant></profiles>"""
+SERVER_SETTINGS = """<builtin>
+<discovery_config><discoveryProtocol>SERVER</discoveryProtocol></discovery_config>
+<metatrafficUnicastLocatorList><locator><udpv4><address>127.0.0.1</address><port>{port}</port>
+</udpv4></locator></metatrafficUnicastLocatorList></builtin>"""
+LATCHING_NODE = """
+import signal, sys, rclpy
+from rclpy.qos import DurabilityPolicy, QoSProfile
+from std_msgs.msg import String
+rclpy.init()
+node = rclpy.create_node("safety")
+qos = QoSProfile(depth=1, durability=DurabilityPolicy.TRANSIENT_LOCAL)
+node.create_publisher(String, sys.argv[1], qos).publish(String(data=sys.argv[2]))
+signal.pause()
+"""
+
+
+def test_recorder_node_records_through_a_discovery_server(
+    fleet: Fleet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def select_profile(name: str, settings: str) -> None:
+        (fleet.directory / name).write_text(LOOPBACK_PROFILE.format(settings=settings))
+        monkeypatch.setenv("FASTDDS_DEFAULT_PROFILES_FILE", str(fleet.directory / name))
+
+    port = find_free_port()
+    # LOCALHOST would replace the discovery settings of the profiles.
+    monkeypatch.setenv("ROS_AUTOMATIC_DISCOVERY_RANGE", "SYSTEM_DEFAULT")
+    select_profile("server.xml", SERVER_SETTINGS.format(port=port))
+    fleet.start_process(sys.executable, "-c", LATCHING_NODE, "/server", "")
+    select_profile("client.xml", "")
+    monkeypatch.setenv("ROS_DISCOVERY_SERVER", f"127.0.0.1:{port}")
+    fleet.start_process(sys.executable, "-c", LATCHING_NODE, "/map", "hall")
+    start_recorder(fleet, "/map")
+    wait_for_text(fleet, "hall")
+
+
+def test_recorder_node_ignores_simulated_time(fleet: Fleet, node: Any) -> None:
+    node.create_publisher(String, "/map", LATCHED).publish(String(data="hall"))
+    start_recorder(fleet, "/map", "--ros-args", "-p", "use_sim_time:=true")
+    wait_for_texts_in_force(fleet, node, ["hall"])
+
+
+def test_latched_publisher_stays_retained_beside_a_volatile_one(fleet: Fleet, node: Any) -> None:
+    node.create_publisher(String, "/limit", 10)
+    publisher = node.create_publisher(String, "/limit", LATCHED)
+    publisher.publish(String(data="2.0"))
+    start_recorder(fleet, "/limit")
+    wait_for_text(fleet, "2.0")
+    publisher.publish(String(data="0.3"))
+    wait_for_texts_in_force(fleet, node, ["0.3"])
+    assert list_texts(fleet.list_events()) == ["0.3", "2.0"]
+
+
+def test_respawned_node_replaces_its_latched_message(fleet: Fleet, node: Any) -> None:
+    start_recorder(fleet, "/respawned")
+    for text in ["2.0", "0.3"]:
+        publisher = fleet.start_process(sys.executable, "-c", LATCHING_NODE, "/respawned", text)
+        wait_for_text(fleet, text)
+        publisher.kill()
+    wait_for_texts_in_force(fleet, node, ["0.3"])
+
+
+def test_latched_message_waits_for_the_name_of_its_node(
+    fleet: Fleet, node: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    list_endpoints = node.get_publishers_info_by_topic
+
+    def list_unnamed_endpoints(topic: str) -> Any:
+        endpoints = list_endpoints(topic)
+        for endpoint in endpoints:
+            endpoint.node_name = "_NODE_NAME_UNKNOWN_"
+        return endpoints
+
+    publisher = node.create_publisher(String, "/map", LATCHED)
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        with monkeypatch.context() as patch:
+            patch.setattr(node, "get_publishers_info_by_topic", list_unnamed_endpoints)
+            topic_recorder = TopicRecorder(node, recorder, ["/map"])
+            spin_until(node, "it is subscribed", publisher.get_subscription_count)
+            publisher.publish(String(data="old"))
+            for _ in range(10):
+                rclpy.spin_once(node, timeout_sec=0)
+        publisher.publish(String(data="new"))
+        topic_recorder.close()
+    assert [event["source"] for event in fleet.list_events()] == ["node=/test"] * 2
+
+
+def test_paused_recorder_node_misdates_no_message(fleet: Fleet, node: Any) -> None:
+    publisher = node.create_publisher(String, "/stop", 10)
+    recorder = start_recorder(fleet, "/stop")
+    wait_until("it is recorded", lambda: publisher.publish(String()) or fleet.list_events())
+    assert list_texts_in_force(fleet, node) == []
+    with pause_process(recorder):
+        publisher.publish(String(data="pressed"))
+        instant = datetime.now(UTC)
+        time.sleep(1.2)  # The duration of the fault.
+    wait_for_text(fleet, "pressed")
+    assert query_instant(fleet, node, instant).incomplete
+    assert list_texts_in_force(fleet, node) == []
+
+
+def test_queued_messages_are_dated_back_in_order(fleet: Fleet, node: Any) -> None:
+    publishers = [node.create_publisher(String, topic, 10) for topic in ["/b", "/a", "/b"]]
+    with cbb.Recorder.open(fleet.enroll_robot("cart"), offline=True) as recorder:
+        recorded: list[tuple[str, float]] = []
+
+        def record_event(topic: str, _payload: bytes, age: float = 0.0, **_fields: Any) -> None:
+            recorded.append((topic, age))
+
+        proxy = mock.Mock(wraps=recorder, record=record_event)
+        topic_recorder = TopicRecorder(node, proxy, ["/a", "/b"])
+        spin_until(
+            node, "it is subscribed", lambda: all(it.get_subscription_count() for it in publishers)
+        )
+        for publisher in publishers:
+            publisher.publish(String())
+            time.sleep(0.3)  # The executor is busy.
+        topic_recorder.close()
+    assert [topic for topic, _ in recorded] == ["/b", "/a", "/b"]
+    assert all(age > limit for (_, age), limit in zip(recorded, [0.8, 0.5, 0.2], strict=True))
+
+
+@pytest.mark.parametrize(
+    ("transits", "expected"),
+    [
+        ([0, 0.3, 0, 0.4, 0], []),
+        ([-60, -60, -57, -60], [2]),
+        ([0, 6, 5, 0], [1, 2]),
+        ([0, 60, 60, 60, 60, 63], [1, 2, 5]),
+    ],
+    ids=["jitter", "clock-ahead", "stall", "clock-step"],
+)
+def test_offset_of_a_publishers_clock_is_no_delay(
+    transits: list[float], expected: list[int]
+) -> None:
+    start_time, report_loss, delayed_indexes = time.monotonic(), mock.Mock(), []
+    checker = ContinuityChecker(report_loss, start_time)
+    for index, transit in enumerate(transits):
+        received_ns = (1000 + index) * 10**9
+        info = {
+            "publication_sequence_number": index + 1,
+            "received_timestamp": received_ns,
+            "source_timestamp": received_ns - transit * 1e9,
+        }
+        checker.check_message(b"publisher", info, start_time + 1.5 * index, False)
+        delayed_indexes += [index] * report_loss.call_count
+        report_loss.reset_mock()
+    assert delayed_indexes == expected
+
+
+def test_stall_before_a_crash_is_declared(fleet: Fleet, node: Any) -> None:
+    node.create_publisher(String, "/map", LATCHED).publish(String(data="hall"))
+    recorder = start_recorder(fleet, "/map")
+    wait_for_texts_in_force(fleet, node, ["hall"])
+    with pause_process(recorder):
+        instant = datetime.now(UTC)
+        query_instant(fleet, node, instant)
+        recorder.kill()
+    wait_until("it is declared", lambda: query_instant(fleet, node, instant).incomplete)
+
+
+def test_restart_with_another_topic_is_declared(fleet: Fleet, node: Any) -> None:
+    node.create_publisher(String, "/map", LATCHED).publish(String(data="hall"))
+    recorder = start_recorder(fleet, "/map")
+    wait_for_texts_in_force(fleet, node, ["hall"])
+    stop_process(recorder)
+    time.sleep(1)  # The downtime, which exceeds the uncertainty of the robot's clock.
+    instant = datetime.now(UTC)
+    time.sleep(4)
+    fleet.start_process(*recorder.args, "/scan")
+    wait_until("it is declared", lambda: query_instant(fleet, node, instant).incomplete)
+
+
+def start_small_agent(fleet: Fleet) -> Path:
+    """Return the socket of an agent whose spool holds either 120 kB or 80 kB of events."""
+    directory = fleet.enroll_robot("cart")
+    settings, socket_path = directory / "robot.toml", directory / "s"
+    settings.write_text(re.sub(r"(spool_limit_bytes =) \d+", r"\1 200000", settings.read_text()))
+    fleet.start_process("cbb", "agent", "--robot-dir", directory, "--socket", socket_path)
+    wait_until("the agent listens", socket_path.exists)
+    run_command("cbb", "agent", "flush", "--socket", socket_path)
+    return socket_path
+
+
+@pytest.mark.parametrize("has_recording_node", [True, False], ids=["node", "publisher"])
+def test_refused_latched_message_is_recorded_again(
+    fleet: Fleet, node: Any, has_recording_node: bool
+) -> None:
+    socket_path, new_text = start_small_agent(fleet), os.urandom(40_000).hex()
+    with cbb.Recorder.connect(socket_path, response_timeout=60) as recorder:
+        if has_recording_node:
+            publisher = node.create_publisher(String, "/limit", LATCHED)
+            fleet.start_process("cbb-ros2-record", "--socket", socket_path, "/limit")
+        else:
+            publisher = RecordingPublisher(node, recorder, String, "/limit", LATCHED)
+        publisher.publish(String(data="old"))
+        wait_for_text(fleet, "old")
+        run_command("cbb", "agent", "pause", "--socket", socket_path)
+        recorder.record("scan", os.urandom(120_000))
+        publisher.publish(String(data=new_text))
+        wait_until("it is refused", lambda: recorder.get_status()["refused_event_count"])
+        run_command("cbb", "agent", "resume", "--socket", socket_path)
+        wait_for_texts_in_force(fleet, node, [new_text])
+
+
+def test_oversized_latched_message_is_recorded_once(fleet: Fleet, node: Any) -> None:
+    node.create_publisher(String, "/map", LATCHED).publish(String(data="x" * MAX_PAYLOAD_BYTES))
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        # Like a recorder that does not wait for the agent, it returns no token.
+        record_event = mock.Mock(side_effect=lambda *a, **k: recorder.record(*a, **k) and None)
+        topic_recorder = TopicRecorder(
+            node, mock.Mock(wraps=recorder, record=record_event), ["/map"]
+        )
+        topic_recorder.check_recorder()
+        with pytest.warns(RuntimeWarning, match="payload"):
+            spin_until(node, "it is recorded", lambda: record_event.call_count)
+        topic_recorder.check_recorder()
+        time.sleep(RETRY_INTERVAL_SECONDS)
+        topic_recorder.close()
+    assert record_event.call_count == 1
+
+
+@pytest.mark.xfail(reason="a reliable subscription must acknowledge", raises=RuntimeError)
+def test_known_issue_paused_recorder_blocks_keep_all_publisher(fleet: Fleet, node: Any) -> None:
+    publisher = node.create_publisher(String, "/all", QoSProfile(history=HistoryPolicy.KEEP_ALL))
+    recorder = start_recorder(fleet, "/all")
+    wait_until("it is recorded", lambda: publisher.publish(String()) or fleet.list_events())
+    with pause_process(recorder):
+        for _ in range(6000):
+            publisher.publish(String())

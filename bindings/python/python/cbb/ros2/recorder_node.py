@@ -1,81 +1,145 @@
 """Records chosen ROS 2 topics with their schemas: the `cbb-ros2-record` command."""
 
 import argparse
+import contextlib
+import heapq
+import os
 import signal
 import sys
 import threading
 import time
 from collections.abc import Iterable
-from typing import Any
 
 import rclpy
 from rclpy.executors import SingleThreadedExecutor
 from rclpy.node import Node
-from rclpy.qos import DurabilityPolicy, ReliabilityPolicy
 from rclpy.signals import SignalHandlerOptions
 from rclpy.utilities import remove_ros_args
 
 from cbb import CbbError, Recorder
-from cbb.ros2.topic_reader import Offer, TopicReader, list_node_names
+from cbb.ros2.continuity import DISCOVERY_SECONDS
+from cbb.ros2.executor_support import create_steady_clock
+from cbb.ros2.publishers import list_publishers
+from cbb.ros2.retained_entries import RetainedEntries
+from cbb.ros2.topic_reader import TopicReader
 
 DISCOVERY_INTERVAL_SECONDS = 0.1
+# In a longer interval a publisher can start and end unnoticed, or drop the node's subscription.
+MAX_DISCOVERY_INTERVAL_SECONDS = 2.0
+# If the node crashes, the robot is incomplete from its last request.
+STATUS_INTERVAL_SECONDS = 0.5
+STATUS_TIMEOUT_SECONDS = 0.05
 
 
 class TopicRecorder:
     """Records each message of `topics` as an observed event whose type is the topic.
 
-    A topic is subscribed to once it has a publisher, with a quality of service that all of its
-    publishers offer. Messages of latched (transient-local) topics are recorded as retained.
+    A topic is subscribed to once the graph has its type, with each quality of service that its
+    publishers offer. Messages of latched (transient-local) publishers are recorded as retained.
     Those of `pose_topic`, which is recorded too, have the robot's pose in the site's frame.
     """
 
     def __init__(
         self, node: Node, recorder: Recorder, topics: Iterable[str], pose_topic: str | None = None
     ) -> None:
+        is_super_client = os.environ.get("ROS_SUPER_CLIENT") in ("TRUE", "True", "true", "1")
+        if os.environ.get("ROS_DISCOVERY_SERVER") and not is_super_client:
+            raise CbbError(
+                "with ROS_DISCOVERY_SERVER the node discovers no publishers; "
+                "set ROS_SUPER_CLIENT=TRUE before rclpy.init()"
+            )
         self._node = node
         self._recorder = recorder
         self._pose_topics = {node.resolve_topic_name(pose_topic)} if pose_topic else set()
         self.topics = sorted({node.resolve_topic_name(t) for t in topics} | self._pose_topics)
         self._readers: dict[str, TopicReader] = {}
-        self._discovery_time = time.monotonic()
-        node.create_timer(DISCOVERY_INTERVAL_SECONDS, self._discover_publishers)
+        self._start_time = self._discovery_time = time.monotonic()
+        self._retained_entries = RetainedEntries(self._log_error)
+        self._timer = node.create_timer(
+            DISCOVERY_INTERVAL_SECONDS, self._discover_publishers, clock=create_steady_clock()
+        )
 
     def close(self) -> None:
         """Record the messages that are still queued, and unsubscribe."""
-        while self._readers:
-            self._readers.popitem()[1].close()
+        self._node.destroy_timer(self._timer)
+        self._discover_publishers()
+        for reader in self._readers.values():
+            reader.close()
+        is_discovery_complete = time.monotonic() - self._start_time > DISCOVERY_SECONDS
+        if not is_discovery_complete and not all(map(self._node.count_publishers, self.topics)):
+            self._report_loss(self._start_time)
+        self._readers.clear()
+
+    def check_recorder(self) -> None:
+        """Ask the agent whether it refused a schema or a latched message, to record that again.
+
+        A recorder with a `response_timeout` of 0 needs this. Call it from the node's executor.
+        """
+        self._record_messages()
+        # A later call finds what an agent that does not answer now has refused.
+        with contextlib.suppress(CbbError):
+            self._retained_entries.update_status(self._recorder.get_status(STATUS_TIMEOUT_SECONDS))
+
+    def _record_messages(self) -> None:
+        """Record the queued messages of all topics by time, since none is dated before the last."""
+        queues = [
+            [(message, reader) for message in reader.take_messages()]
+            for reader in self._readers.values()
+        ]
+        for message, reader in heapq.merge(*queues, key=lambda it: it[0].time):
+            reader.record_message(message)
 
     def _discover_publishers(self) -> None:
         previous_time, self._discovery_time = self._discovery_time, time.monotonic()
+        self._record_messages()
+        if self._discovery_time - previous_time > MAX_DISCOVERY_INTERVAL_SECONDS:
+            self._log_error(
+                f"the node did not run for {self._discovery_time - previous_time:.1f} s"
+            )
+            self._report_loss(previous_time)
         for topic in self.topics:
-            publishers = self._node.get_publishers_info_by_topic(topic)
-            if publishers and not self._update_reader(topic, publishers):
-                self._recorder.report_dropped_events(0, time.monotonic() - previous_time)
+            if not self._update_reader(topic):
+                self._report_loss(previous_time - DISCOVERY_SECONDS)
+        self._retained_entries.retry_entries()
 
-    def _update_reader(self, topic: str, publishers: list[Any]) -> bool:
-        """Return whether the messages of all `publishers` were received since the last call."""
-        profiles = [publisher.qos_profile for publisher in publishers]
-        type_names = {publisher.topic_type for publisher in publishers}
-        offer = Offer(
-            min(type_names),
-            all(qos.reliability == ReliabilityPolicy.RELIABLE for qos in profiles),
-            all(qos.durability == DurabilityPolicy.TRANSIENT_LOCAL for qos in profiles),
-        )
-        previous = reader = self._readers.get(topic)
-        if reader is None or reader.offer != offer:
+    def _update_reader(self, topic: str) -> bool:
+        """Return whether `topic` has a subscription for each of its publishers."""
+        publishers = list_publishers(self._node, topic)
+        reader = self._readers.get(topic)
+        endpoints = list(publishers.values())
+        if not endpoints and reader is None:
+            # A subscriber's type lets the node receive the first message of the first publisher.
+            endpoints = self._node.get_subscriptions_info_by_topic(topic)
+        type_names = {endpoint.topic_type for endpoint in endpoints}
+        if type_names and (reader is None or reader.type_name not in type_names):
+            if reader is not None:
+                reader.close()
+                del self._readers[topic]
             try:
-                has_pose = topic in self._pose_topics
-                reader = TopicReader(self._node, self._recorder, topic, offer, has_pose)
-            except (AttributeError, CbbError, ImportError, LookupError, OSError) as error:
-                message = f"cannot record topic={topic}: {error}"
-                self._node.get_logger().error(message, throttle_duration_sec=5.0)
-                return False
-            self._node.get_logger().info(f"recording topic={topic} type={offer.type_name}")
-            self._readers[topic] = reader
-            if previous is not None:
-                previous.close()
-        reader.node_names = list_node_names(publishers)
-        return len(type_names) == 1 and previous in (None, reader)
+                reader = self._readers[topic] = TopicReader(
+                    self._node,
+                    self._recorder,
+                    self._retained_entries,
+                    topic,
+                    min(type_names),
+                    has_pose=topic in self._pose_topics,
+                    start_time=self._start_time,
+                    handle_messages=self._record_messages,
+                )
+            except (AttributeError, ImportError, LookupError, OSError) as error:
+                self._log_error(f"cannot record topic={topic}: {error}")
+                return not publishers
+            self._node.get_logger().info(f"recording topic={topic} type={reader.type_name}")
+        if reader is not None:
+            reader.update_publishers(publishers)
+            reader.update_subscriptions(endpoints)
+        return len(type_names) == 1 or not publishers
+
+    def _report_loss(self, start_time: float) -> None:
+        self._recorder.report_dropped_events(0, time.monotonic() - start_time)
+
+    def _log_error(self, message: str) -> None:
+        self._node.get_logger().error(message, throttle_duration_sec=5.0)
 
 
 def main() -> int:
@@ -97,6 +161,8 @@ def main() -> int:
     except CbbError as error:
         print(f"error: {error}", file=sys.stderr)
         return 1
+    # A discovery server tells an ordinary client only of topics on which it has an endpoint.
+    os.environ["ROS_SUPER_CLIENT"] = "TRUE"
     # The context must outlast a signal, so that the queued messages can still be taken.
     rclpy.init(signal_handler_options=SignalHandlerOptions.NO)
     stop_requested = threading.Event()
@@ -107,7 +173,12 @@ def main() -> int:
     executor.add_node(node)
     with recorder:
         topic_recorder = TopicRecorder(node, recorder, arguments.topics, arguments.pose_topic)
-        recorder.open_input(" ".join(topic_recorder.topics))
+        for topic in topic_recorder.topics:
+            recorder.open_input(topic)
+        topic_recorder.check_recorder()
+        node.create_timer(
+            STATUS_INTERVAL_SECONDS, topic_recorder.check_recorder, clock=create_steady_clock()
+        )
         while not stop_requested.is_set():
             executor.spin_once()
         topic_recorder.close()

@@ -7,8 +7,6 @@ from typing import Any
 
 from ament_index_python.packages import get_package_share_directory
 
-from cbb import Recorder
-
 _DEFINITION_SEPARATOR = "=" * 80
 # Message types start with an upper-case letter; primitive types do not.
 _FIELD_TYPE = re.compile(r"^[ \t]*(?:(\w+)/(?:msg/)?)?([A-Z]\w*)(?:\[[^\]]*\])?[ \t]+\w", re.M)
@@ -41,14 +39,3 @@ def read_definition(type_name: str) -> str:
             if dependency not in types:
                 types.append(dependency)
     return "\n".join(sections)
-
-
-def record_topic_schema(recorder: Recorder, topic: str, type_name: str) -> None:
-    """Record the definition of `type_name` as the schema of the event type `topic`."""
-    recorder.record_schema(
-        topic,
-        message_encoding="cdr",
-        name=type_name,
-        encoding="ros2msg",
-        data=read_definition(type_name).encode(),
-    )

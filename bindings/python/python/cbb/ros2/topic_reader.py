@@ -1,144 +1,251 @@
-"""One subscription of the recording node. It declares each message that it did not get in time."""
+"""The recording node's subscriptions to one topic."""
 
 import dataclasses
-import hashlib
+import functools
+import heapq
 import time
-from collections.abc import Mapping
-from typing import Any
+from collections.abc import Callable, Hashable, Iterable, Mapping
+from typing import Any, NamedTuple
 
 from rclpy.event_handler import SubscriptionEventCallbacks
 from rclpy.node import Node
 from rclpy.qos import DurabilityPolicy, QoSProfile, ReliabilityPolicy
 from rclpy.serialization import deserialize_message
 
-from cbb import CbbError, Recorder
+from cbb import CbbError, Receipt, Recorder
+from cbb.ros2.continuity import MAX_PUBLISHER_COUNT, ContinuityChecker
+from cbb.ros2.executor_support import take_messages
+from cbb.ros2.latched_sources import LatchedSources
 from cbb.ros2.poses import extract_pose
-from cbb.ros2.schemas import load_message_class, record_topic_schema
+from cbb.ros2.publishers import (
+    Offer,
+    format_digest_source,
+    format_transform_source,
+    get_offer,
+    get_publisher_id,
+    list_publishers,
+)
+from cbb.ros2.retained_entries import RetainedEntries
+from cbb.ros2.schemas import load_message_class
 
 # Above 5,000 samples Fast DDS discards the newest, which leaves no gap in the sequence numbers.
 SUBSCRIPTION_DEPTH = 4000
-# A message that waited longer is recorded at the wrong time, so its span is incomplete.
-MAX_DELAY_SECONDS = 2.0
-# How long a publisher may have published before its first message reaches a subscription.
-DISCOVERY_SECONDS = 3.0
-MAX_PUBLISHER_COUNT = 4096
+# The recorder omits a larger payload, and counts that as a refusal.
+MAX_PAYLOAD_BYTES = 8 << 20
+
+
+class _Sample(NamedTuple):
+    offer: Offer
+    """That of the subscription which received it."""
+    payload: bytes
+    info: Mapping[str, Any]
 
 
 @dataclasses.dataclass(frozen=True)
-class Offer:
-    """What all publishers of a topic have in common."""
+class Message:
+    """A message that is taken from its queue, and not yet recorded."""
 
-    type_name: str
-    is_reliable: bool
+    time: float
+    """When it was published, on the monotonic clock."""
+    payload: bytes
+    publisher_id: bytes
     is_latched: bool
 
 
+@dataclasses.dataclass
+class _Delivery:
+    """What the subscriptions have delivered of one publisher."""
+
+    position: tuple[int, bool] = (0, False)
+    """The number or timestamp of its last message, and whether that was known to be latched."""
+    has_own_subscription: bool = False
+
+
 class TopicReader:
-    """Records the messages of `topic`, whose publishers are listed in `node_names`."""
+    """Records the messages of `topic`, with one subscription for each offer of its publishers.
+
+    It calls `handle_messages` when `take_messages` has any.
+    """
 
     def __init__(
-        self, node: Node, recorder: Recorder, topic: str, offer: Offer, has_pose: bool
+        self,
+        node: Node,
+        recorder: Recorder,
+        retained_entries: RetainedEntries,
+        topic: str,
+        type_name: str,
+        *,
+        has_pose: bool,
+        start_time: float,
+        handle_messages: Callable[[], None],
     ) -> None:
-        self.offer = offer
-        self.node_names: dict[bytes, str] = {}
-        """The node of each publisher, by its identifier."""
+        self.type_name = type_name
         self._node, self._recorder, self._topic, self._has_pose = node, recorder, topic, has_pose
-        self._message_class = load_message_class(offer.type_name)
+        self._retained_entries, self._handle_messages = retained_entries, handle_messages
+        self._message_class = load_message_class(type_name)
         if has_pose and extract_pose(self._message_class()) is None:
-            node.get_logger().error(
-                f"pose_topic={topic} has type={offer.type_name}, without a pose"
-            )
-        # By publisher: the sequence number and the time of its last message.
-        self._last_messages: dict[bytes, tuple[int, float]] = {}
-        self._taken_count = 0
+            node.get_logger().error(f"pose_topic={topic} has type={type_name}, without a pose")
+        self._publishers: Mapping[bytes, Any] = {}
+        self._subscriptions: dict[Offer, Any] = {}
+        self._executor_samples: list[_Sample] = []
+        self._deliveries: dict[Hashable, _Delivery] = {}
+        self._continuity = ContinuityChecker(self._report_loss, start_time)
+        self._latched_sources = LatchedSources(self._report_loss)
         self._empty_queue_time = self._last_message_time = time.monotonic()
+        retained_entries.record_schema(recorder, topic, type_name)
+
+    def update_publishers(self, publishers: Mapping[bytes, Any]) -> None:
+        """Take note of `publishers`, which is a result of `list_publishers`."""
+        self._publishers = publishers
+        self._continuity.update_publishers(publishers)
+        self._latched_sources.update_publishers(publishers)
+
+    def update_subscriptions(self, endpoints: Iterable[Any]) -> None:
+        """Subscribe with the quality of service of each of `endpoints`."""
+        offers = {get_offer(endpoint.qos_profile) for endpoint in endpoints}
+        for offer in offers - self._subscriptions.keys():
+            self._subscriptions[offer] = self._create_subscription(offer)
+        # Until a publisher has matched its own subscription, a weaker one receives its messages.
+        if offers and not self._continuity.has_new_publisher():
+            for offer in self._subscriptions.keys() - offers:
+                self._handle_messages()
+                self._node.destroy_subscription(self._subscriptions.pop(offer))
+
+    def close(self) -> None:
+        """Record the messages that are still queued, and unsubscribe."""
+        self._handle_messages()
+        self._latched_sources.update_publishers(self._publishers, can_wait=False)
+        self._continuity.close()
+        while self._subscriptions:
+            self._node.destroy_subscription(self._subscriptions.popitem()[1])
+
+    def _create_subscription(self, offer: Offer) -> Any:
+        def handle_sample(payload: bytes, info: Mapping[str, Any]) -> None:
+            self._executor_samples.append(_Sample(offer, payload, info))
+            self._handle_messages()
+
         qos = QoSProfile(depth=SUBSCRIPTION_DEPTH)
         if not offer.is_reliable:
             qos.reliability = ReliabilityPolicy.BEST_EFFORT
         if offer.is_latched:
             qos.durability = DurabilityPolicy.TRANSIENT_LOCAL
-        record_topic_schema(recorder, topic, offer.type_name)
-        callbacks = SubscriptionEventCallbacks(message_lost=self._handle_lost_messages)
-        self._subscription = node.create_subscription(
-            self._message_class, topic, self._read_queue, qos, raw=True, event_callbacks=callbacks
+        # Each subscription is incompatible with the weaker publishers, which needs no warning.
+        callbacks = SubscriptionEventCallbacks(
+            message_lost=self._handle_lost_messages,
+            use_default_callbacks=False,
+        )
+        return self._node.create_subscription(
+            self._message_class,
+            self._topic,
+            handle_sample,
+            qos,
+            raw=True,
+            event_callbacks=callbacks,
         )
 
-    def close(self) -> None:
-        """Record the messages that are still queued, and unsubscribe."""
-        self._take_messages()
-        self._node.destroy_subscription(self._subscription)
+    def take_messages(self) -> list[Message]:
+        """Empty the queues, and declare the messages that are missing from them."""
+        start_time, queues = time.monotonic(), []
+        # Of two copies of a message, that of a latched subscription comes first.
+        for offer, subscription in sorted(self._subscriptions.items(), reverse=True):
+            taken = take_messages(subscription, SUBSCRIPTION_DEPTH)
+            queue = [it for it in self._executor_samples if it.offer == offer]
+            queues.append(queue + [_Sample(offer, *it) for it in taken])
+        self._executor_samples.clear()
+        samples = heapq.merge(*queues, key=lambda sample: sample.info["source_timestamp"])
+        messages = [message for sample in samples if (message := self._read_sample(sample))]
+        if all(len(queue) < SUBSCRIPTION_DEPTH for queue in queues):
+            self._empty_queue_time = start_time
+        else:
+            # A publisher whose last message was displaced leaves no gap in its numbers.
+            self._report_loss(0, self._empty_queue_time, "the queue may have overflowed")
+        return messages
 
-    def _read_queue(self, payload: bytes, info: Mapping[str, Any]) -> None:
-        self._record_message(payload, info)
-        # The executor takes one message in each iteration, which is many times slower.
-        self._take_messages()
+    def _read_sample(self, sample: _Sample) -> Message | None:
+        publisher_id = get_publisher_id(sample.info)
+        if publisher_id not in self._publishers and (publisher_id or sample.offer.is_latched):
+            self.update_publishers(list_publishers(self._node, self._topic))
+        if not publisher_id and len(self._publishers) == 1:
+            (publisher_id,) = self._publishers
+        endpoint = self._publishers.get(publisher_id)
+        own_offer = None if endpoint is None else get_offer(endpoint.qos_profile)
+        is_latched = (own_offer or sample.offer).is_latched
+        if self._is_copy(sample, own_offer, is_latched):
+            return None
+        queue_delay_ns = time.time_ns() - (sample.info.get("received_timestamp") or time.time_ns())
+        # The lower bound makes a step of the wall clock harmless.
+        arrival_time = max(time.monotonic() - max(0, queue_delay_ns) / 1e9, self._empty_queue_time)
+        self._last_message_time = self._continuity.check_message(
+            publisher_id, sample.info, arrival_time, is_latched
+        )
+        return Message(self._last_message_time, sample.payload, publisher_id, is_latched)
 
-    def _take_messages(self) -> None:
-        with self._subscription.handle:
-            for _ in range(SUBSCRIPTION_DEPTH):
-                taken = self._subscription.handle.take_message(self._message_class, True)
-                if taken is None:
-                    self._taken_count, self._empty_queue_time = 0, time.monotonic()
-                    return
-                self._record_message(*taken)
+    def _is_copy(self, sample: _Sample, own_offer: Offer | None, is_latched: bool) -> bool:
+        """A publisher delivers to the subscription for its own offer, and to each weaker one."""
+        key: Hashable = get_publisher_id(sample.info)
+        number = sample.info.get("publication_sequence_number")
+        if not (key and number):
+            if len(self._subscriptions) == 1:
+                return False
+            key, number = (sample.info["source_timestamp"], hash(sample.payload)), 1
+        delivery = self._deliveries[key] = self._deliveries.pop(key, _Delivery())
+        if len(self._deliveries) > MAX_PUBLISHER_COUNT + SUBSCRIPTION_DEPTH:
+            del self._deliveries[next(iter(self._deliveries))]
+        delivery.has_own_subscription |= sample.offer == own_offer
+        # A best-effort copy could skip messages that the reliable subscription still gets.
+        is_weaker = delivery.has_own_subscription and own_offer not in (None, sample.offer)
+        if is_weaker or (number, is_latched) <= delivery.position:
+            return True
+        delivery.position = (number, is_latched)
+        return False
 
-    def _record_message(self, payload: bytes, info: Mapping[str, Any]) -> None:
-        publisher_id = bytes((info.get("publisher_gid") or {}).get("data", b""))
-        self._check_continuity(publisher_id, info)
-        fields: dict[str, Any] = {"retained": self.offer.is_latched, "observed": True}
-        is_transform = self.offer.type_name.endswith("/TFMessage") and self.offer.is_latched
-        try:
-            message = None
-            if self._has_pose or is_transform:
-                message = deserialize_message(payload, self._message_class)
-            if self._has_pose:
-                fields["pose"] = extract_pose(message)
-            if message is not None and is_transform:
-                frames = ",".join(transform.child_frame_id for transform in message.transforms)
-                fields["source"] = _format_source("frames", frames.encode())
-            elif self.offer.is_latched:
-                fields["source"] = self._identify_publisher(publisher_id, payload)
-        except RuntimeError as error:
-            self._report_loss(1, time.monotonic(), f"cannot decode a message: {error}")
-        try:
-            self._recorder.record(self._topic, payload, **fields)
-        except CbbError as error:
-            self._log_error(str(error))
-
-    def _identify_publisher(self, publisher_id: bytes, payload: bytes) -> str:
-        """Return the source of a latched message, which replaces the last one of that source."""
-        if publisher_id and publisher_id not in self.node_names:
-            self.node_names = list_node_names(self._node.get_publishers_info_by_topic(self._topic))
-        names = list(self.node_names.values())
-        name = self.node_names.get(publisher_id, names[0] if len(names) == 1 else "")
-        if name and names.count(name) == 1 and "_UNKNOWN_" not in name:
-            # Unlike the publisher's identifier, its node's name outlasts a restart.
-            return f"node={name}"[:200]
-        return _format_source("publisher", publisher_id or payload)
-
-    def _check_continuity(self, publisher_id: bytes, info: Mapping[str, Any]) -> None:
-        now = time.monotonic()
-        received_ns = info.get("received_timestamp") or time.time_ns()
-        delay = min(max(0.0, (time.time_ns() - received_ns) / 1e9), now - self._empty_queue_time)
-        received_at = self._last_message_time = now - delay
-        if delay > MAX_DELAY_SECONDS:
-            self._report_loss(0, received_at, f"a message waited for delay_s={delay:.1f}")
-        self._taken_count += 1
-        number = info.get("publication_sequence_number")
-        if number is None or not (publisher_id or len(self.node_names) == 1):
-            # A queue that has overflowed delivers at least its depth before it is empty.
-            if self._taken_count % SUBSCRIPTION_DEPTH == 0:
-                self._report_loss(0, self._empty_queue_time, "the queue may have overflowed")
+    def record_message(self, message: Message) -> None:
+        """Record `message`, which is a result of `take_messages`."""
+        if not message.is_latched:
+            try:
+                self._record_event(message)
+            except CbbError as error:
+                self._log_error(str(error))
             return
-        previous = self._last_messages.pop(publisher_id, None)
-        if previous is None and number > 1 and not self.offer.is_latched:
-            start_time = min(self._empty_queue_time, received_at) - DISCOVERY_SECONDS
-            self._report_loss(0, start_time, "a publisher started before the subscription")
-        elif previous is not None and number > previous[0] + 1:
-            self._report_loss(number - previous[0] - 1, previous[1], "messages were lost")
-        self._last_messages[publisher_id] = (number, received_at)
-        if len(self._last_messages) > MAX_PUBLISHER_COUNT:
-            del self._last_messages[next(iter(self._last_messages))]
+        record_latched = functools.partial(self._record_latched_message, message)
+        is_transform = self.type_name.endswith("/TFMessage")
+        if is_transform and (transforms := self._decode_message(message)):
+            record_latched(format_transform_source(transforms))
+        elif message.publisher_id:
+            self._latched_sources.add_message(message.publisher_id, record_latched)
+        else:
+            record_latched(format_digest_source("publisher", message.payload))
+
+    def _record_event(self, message: Message, **fields: Any) -> Receipt | None:
+        decoded = self._decode_message(message) if self._has_pose else None
+        pose = None if decoded is None else extract_pose(decoded)
+        age = time.monotonic() - message.time
+        return self._recorder.record(
+            self._topic, message.payload, pose=pose, observed=True, age=age, **fields
+        )
+
+    def _record_latched_message(self, message: Message, source: str) -> None:
+        fields: dict[str, Any] = {"source": source, "retained": True}
+        is_repetition = False
+
+        def record_entry() -> Receipt | None:
+            nonlocal is_repetition
+            if is_repetition:
+                # It restores the value in force. Its pose may be outdated by now.
+                return self._recorder.record(self._topic, message.payload, observed=True, **fields)
+            is_repetition = True
+            return self._record_event(message, **fields)
+
+        self._retained_entries.record_entry(self._topic, source, record_entry)
+        if len(message.payload) > MAX_PAYLOAD_BYTES:
+            self._retained_entries.discard_entry(self._topic, source)
+
+    def _decode_message(self, message: Message) -> Any:
+        try:
+            return deserialize_message(message.payload, self._message_class)
+        except RuntimeError as error:
+            self._report_loss(1, message.time, f"cannot decode a message: {error}")
+            return None
 
     def _handle_lost_messages(self, status: Any) -> None:
         if status.total_count_change:
@@ -152,17 +259,3 @@ class TopicReader:
     def _log_error(self, cause: str) -> None:
         message = f"topic={self._topic} is incomplete: {cause}"
         self._node.get_logger().error(message, throttle_duration_sec=5.0)
-
-
-def list_node_names(publishers: list[Any]) -> dict[bytes, str]:
-    """Return the node of each of `publishers`, by its identifier."""
-    return {
-        bytes(
-            publisher.endpoint_gid
-        ): f"{publisher.node_namespace.rstrip('/')}/{publisher.node_name}"
-        for publisher in publishers
-    }
-
-
-def _format_source(kind: str, identity: bytes) -> str:
-    return f"{kind}={hashlib.sha256(identity).hexdigest()[:16]}"

@@ -1,0 +1,67 @@
+"""Identifies the publishers of a topic, and the source of a latched message."""
+
+import hashlib
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+from rclpy.node import Node
+from rclpy.qos import DurabilityPolicy, QoSProfile, ReliabilityPolicy
+
+
+class Offer(NamedTuple):
+    """A publisher's quality of service. It also matches each subscription that requests less."""
+
+    is_latched: bool
+    is_reliable: bool
+
+
+def get_offer(qos: QoSProfile) -> Offer:
+    """Return the part of `qos` that decides which messages a subscription gets."""
+    return Offer(is_latched(qos), qos.reliability == ReliabilityPolicy.RELIABLE)
+
+
+def is_latched(qos: QoSProfile | int) -> bool:
+    """Return whether `qos` is transient-local."""
+    return not isinstance(qos, int) and qos.durability == DurabilityPolicy.TRANSIENT_LOCAL
+
+
+def list_publishers(node: Node, topic: str) -> dict[bytes, Any]:
+    """Return the endpoint information of each publisher of `topic`, by its identifier."""
+    return {bytes(it.endpoint_gid): it for it in node.get_publishers_info_by_topic(topic)}
+
+
+def get_publisher_id(info: Mapping[str, Any]) -> bytes:
+    """Return a message's key in `list_publishers`, or no bytes if the middleware gives none."""
+    gid = info.get("publisher_gid")
+    # Cyclone DDS may give a local handle, which differs from the identifier in the graph.
+    if not gid or "cyclonedds" in gid["implementation_identifier"]:
+        return b""
+    return bytes(gid["data"])
+
+
+def is_same_process(first_id: bytes, second_id: bytes) -> bool:
+    """Return whether two publishers have the same RTPS GUID prefix, which names a participant."""
+    return first_id[:12] == second_id[:12]
+
+
+def get_node_name(endpoint: Any) -> str | None:
+    """Return the full name of the node of `endpoint`, which is discovered after the endpoint."""
+    name = f"{endpoint.node_namespace.rstrip('/')}/{endpoint.node_name}"
+    return None if "_UNKNOWN_" in name else name
+
+
+def format_node_source(node_name: str, instance_number: int) -> str:
+    """Return a source that, unlike a publisher's identifier, outlasts a restart of its node."""
+    suffix = f" instance={instance_number}" if instance_number > 1 else ""
+    return f"node={node_name}"[:200] + suffix
+
+
+def format_digest_source(kind: str, identity: bytes) -> str:
+    """Return a source that is equal for equal values of `identity`."""
+    return f"{kind}={hashlib.sha256(identity).hexdigest()[:16]}"
+
+
+def format_transform_source(message: Any) -> str:
+    """Return the source of a `TFMessage`, which replaces only one with the same child frames."""
+    frames = ",".join(transform.child_frame_id for transform in message.transforms)
+    return format_digest_source("frames", frames.encode())
