@@ -268,3 +268,17 @@ def test_mcap_with_ros2_messages_opens_in_rosbags(fleet: Fleet) -> None:
     assert len(topics) == 6 and all(re.fullmatch(r"(/[A-Za-z]\w*)+", topic) for topic in topics)
     values = [m.data if isinstance(m.data, int | str) else bytes(m.data) for m in messages]
     assert values == [7, '{"a": 1}', BINARY_PAYLOAD] * 2
+
+
+def test_mcap_wraps_a_ros2_message_whose_payload_was_omitted(fleet: Fleet) -> None:
+    names = {"message_encoding": "cdr", "name": "std_msgs/msg/Int8", "encoding": "ros2msg"}
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        recorder.record_schema("/map", **names, data=b"int8 data")
+        recorder.record("/map", b"\0\1\0\0\7")
+        with pytest.warns(RuntimeWarning, match="payload"):
+            recorder.record("/map", bytes(9 << 20), retained=True)
+    with AnyReader([export_file(fleet, "mcap")]) as reader:
+        messages: list[Any] = [
+            reader.deserialize(data, c.msgtype) for c, _, data in reader.messages()
+        ]
+    assert messages[0].data == 7 and len(messages[1].data) == 0

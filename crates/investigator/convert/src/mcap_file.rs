@@ -127,8 +127,12 @@ impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
                 continue;
             };
             let (schema, start) = (self.find_schema(answer, &event), part.payloads.len());
+            // No CDR message is empty, but the recorder omits a payload that exceeds its limit.
+            let is_omitted = IS_ROS2 && payload.is_empty() && schema.is_some_and(|(_, it)| it.converter.is_none());
             let encoding = match schema {
-                Some((id, schema)) if schema.write_message(payload, &mut part.payloads) => Encoding::Recorded(id),
+                Some((id, schema)) if !is_omitted && schema.write_message(payload, &mut part.payloads) => {
+                    Encoding::Recorded(id)
+                }
                 _ if IS_ROS2 => {
                     let wrapper = Wrapper::select(payload);
                     wrapper.write_message(payload, &mut part.payloads);
