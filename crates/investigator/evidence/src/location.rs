@@ -110,21 +110,34 @@ impl<'a> Locator<'a> {
     }
 
     /// Returns the last pose before the window of the robot and of each of its vehicles.
+    ///
+    /// The recorder searches for a chain's last pose, whichever machine it is of. So unloaded entries before
+    /// that pose can have replaced every earlier one.
     pub fn list_last_poses(&self) -> Vec<LastPose> {
         let mut latest: BTreeMap<Option<&str>, (Interval, ChainId, u64, Pose)> = BTreeMap::new();
+        let mut last_hole_end = None;
         for branch in &self.robot.branches {
+            let (mut poses, mut hole_end) = (BTreeMap::new(), None);
             let times = branch.timeline.times.iter().map(|time| time.interval);
-            for (time, &location) in
-                times.take_while(|it| it.is_before(self.header.selection.window())).zip(&branch.locations)
-            {
-                let entry = self.robot.get_entry(location);
+            for (index, time) in times.take_while(|it| it.is_before(self.header.selection.window())).enumerate() {
+                let entry = self.robot.get_entry(branch.locations[index]);
+                if entry.header().sequence > 0 && !branch.follows_predecessor(index) {
+                    hole_end = Some(time);
+                }
                 if let Some(pose) = self.get_pose(entry, time, BundleVersion::V3) {
-                    let found = (time, branch.chain, entry.header().sequence, pose);
-                    let known = latest.entry(get_vehicle(entry)).or_insert(found);
-                    *known = if known.0 <= time { found } else { *known };
+                    if hole_end.is_some() {
+                        poses.clear();
+                        last_hole_end = last_hole_end.max(hole_end.take());
+                    }
+                    poses.insert(get_vehicle(entry), (time, branch.chain, entry.header().sequence, pose));
                 }
             }
+            for (vehicle, found) in poses {
+                let known = latest.entry(vehicle).or_insert(found);
+                *known = if known.0 <= found.0 { found } else { *known };
+            }
         }
+        latest.retain(|_, (time, ..)| Some(*time) >= last_hole_end);
         let describe = |(vehicle, (_, chain, sequence, pose)): (Option<&str>, _)| LastPose {
             robot: self.robot.record.name.clone(),
             vehicle: vehicle.map(str::to_owned),

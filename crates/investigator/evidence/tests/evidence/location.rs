@@ -149,6 +149,24 @@ fn answer_has_the_last_pose_of_each_selected_robot_and_vehicle() {
 }
 
 #[test]
+fn answer_has_no_last_pose_that_an_unloaded_entry_can_have_replaced() {
+    for (is_loaded, expected) in [(true, &[("acme/1", 3000), ("acme/2", 50_000)][..]), (false, &[("acme/2", 50_000)])] {
+        let bridge = create_robot("bridge", |robot| {
+            for (time, x, vehicle) in [(1000, 2, "acme/1"), (2000, 3, "acme/1"), (3000, 50, "acme/2")] {
+                record_reports(robot, &[(time, None, Some(x))], &[vehicle]);
+                robot.seal();
+            }
+            if !is_loaded {
+                robot.segments.remove(robot.segments.len() - 2);
+            }
+        });
+        let answer = evaluate_all(&[bridge], select(10_000, 14_000));
+        let poses = answer.get_summary().last_poses.iter().map(|it| (it.vehicle.as_deref().unwrap(), it.pose.x_mm));
+        assert_eq!(Vec::from_iter(poses), expected);
+    }
+}
+
+#[test]
 fn index_excludes_a_robot_with_only_poses_unless_its_path_meets_the_area() {
     let header = evaluate_all(&[], select_dock()).get_header().clone();
     let (window, policy, regions) =
