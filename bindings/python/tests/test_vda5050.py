@@ -5,14 +5,17 @@ import json
 import os
 import socket
 import subprocess
+import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 import jsonschema
+import paho.mqtt.client
+import paho.mqtt.enums
 import paho.mqtt.publish
 import pytest
-from conftest import Fleet, stop_process, wait_until
+from conftest import Fleet, find_free_port, pause_process, stop_process, wait_until
 
 import cbb
 
@@ -156,11 +159,6 @@ def start_bridge(fleet: Fleet, port: int) -> subprocess.Popen[bytes]:
     return bridge
 
 
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
-
-
 def test_oversized_retained_message_ends_no_session(fleet: Fleet) -> None:
     port, topic = find_free_port(), "uagv/v2/hall/acme/7/state"
     start_broker(fleet, port)
@@ -196,3 +194,64 @@ def test_bridge_that_may_read_nothing_is_not_covered(fleet: Fleet) -> None:
     assert bridge.stderr and any(b"access list" in line for line in bridge.stderr)
     stop_process(bridge)
     assert cbb.Client().run_query(fleet.create_selection()).covered == []
+
+
+def publish_message(port: int, topic: str, fields: Message) -> None:
+    payload = json.dumps(fields)
+    paho.mqtt.publish.single(f"uagv/v2/acme/{topic}", payload, 1, False, "127.0.0.1", port)
+
+
+def has_overflow(fleet: Fleet, instant: datetime) -> bool:
+    selection = cbb.Selection("plant", instant, instant, robots=fleet.robots)
+    return any(it["reason"] == "overflow" for it in cbb.Client().run_query(selection).incomplete)
+
+
+def wait_until_covered(fleet: Fleet, port: int) -> datetime:
+    """Return a covered instant. The states of a healthy vehicle seal it."""
+
+    def probe_instant() -> datetime | None:
+        instant = datetime.now(UTC)
+        selection = cbb.Selection("plant", instant, instant, robots=fleet.robots)
+        wait_until(
+            "the instant is sealed",
+            lambda: (
+                publish_message(port, "healthy/state", {})
+                or has_overflow(fleet, instant)
+                or cbb.Client().run_query(selection).covered
+            ),
+        )
+        return None if has_overflow(fleet, instant) else instant
+
+    return wait_until("the bridge is covered", probe_instant)
+
+
+@pytest.mark.parametrize("is_broker_paused", [False, True], ids=["bridge", "broker"])
+def test_bridge_declares_the_span_of_a_delayed_message(
+    fleet: Fleet, is_broker_paused: bool
+) -> None:
+    port = find_free_port()
+    broker = start_broker(fleet, port)
+    bridge = start_bridge(fleet, port)
+    vehicle = paho.mqtt.client.Client(paho.mqtt.enums.CallbackAPIVersion.VERSION2)
+    vehicle.connect("127.0.0.1", port)
+    wait_until_covered(fleet, port)
+    with pause_process(broker if is_broker_paused else bridge):
+        vehicle.publish("uagv/v2/acme/7/state", json.dumps({"safetyState": {"eStop": "MANUAL"}}))
+        instant = datetime.now(UTC)
+        time.sleep(1.5)  # The duration of the fault.
+    wait_for_events(fleet, "vda5050.safety", 1)
+    assert has_overflow(fleet, instant)
+    wait_until_covered(fleet, port)
+
+
+def test_bridge_is_incomplete_while_a_vehicles_connection_is_broken(fleet: Fleet) -> None:
+    port = find_free_port()
+    start_broker(fleet, port)
+    start_bridge(fleet, port)
+    publish_message(port, "7/state", {})
+    instant = wait_until_covered(fleet, port)
+    publish_message(port, "7/connection", {"connectionState": "CONNECTIONBROKEN"})
+    wait_until("the span since its state is declared", lambda: has_overflow(fleet, instant))
+    assert list_present_reasons(fleet) == {"overflow"}
+    publish_message(port, "7/connection", {"connectionState": "OFFLINE"})
+    wait_until_covered(fleet, port)

@@ -79,6 +79,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
         ca_certificates,
         interfaces: arguments.interfaces,
         vehicles: arguments.vehicles,
+        robot_directory: arguments.robot_directory.clone(),
     };
     let stop = listen_for_termination()?;
     // The recorder has its own runtime, which can be started and stopped only where blocking is allowed.

@@ -1,14 +1,15 @@
 //! Turns VDA 5050 messages into events, and notices those that did not arrive. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use cbb_client::Event;
 use cbb_format::limits::{MAX_NAME_BYTES, MAX_PAYLOAD_BYTES};
 use cbb_format::{Citation, Name, Pose, Token};
 use serde_json::{Value, json};
 
-use crate::json::quote_non_finite_numbers;
+use super::continuity::Continuity;
+use super::document::{parse_document, read_integer};
 
 const MAX_VEHICLE_COUNT: usize = 16_384;
 const MAX_TOPICS_PER_VEHICLE: usize = 16;
@@ -18,8 +19,6 @@ const MAX_TOPIC_BYTES: usize = MAX_NAME_BYTES - "vda5050.redelivered.".len();
 const MAX_DOCUMENT_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 /// How many of a vehicle's latest orders a state can be matched with.
 const MAX_ORDERS_PER_VEHICLE: usize = 64;
-/// The standard requires a state at least every 30 s.
-const STATE_TIMEOUT: Duration = Duration::from_secs(35);
 
 /// Why a message was recorded as `vda5050.invalid`.
 #[derive(Debug, thiserror::Error)]
@@ -62,21 +61,18 @@ pub trait EventSink {
 }
 
 /// The `orderId` and the `orderUpdateId`.
-type OrderKey = (String, Option<u64>);
+type OrderKey = (String, Value);
 
 #[derive(Default)]
 struct Vehicle {
-    /// By topic name: the last `headerId`, and when it arrived.
-    header_ids: BTreeMap<String, (u32, Instant)>,
+    continuity: Continuity,
+    /// The orders that the vehicle can still report for the first time.
     orders: VecDeque<(OrderKey, Option<Token>)>,
     /// The order that the last state reported, and the message that it was matched with.
     reported_order: Option<(OrderKey, Option<Token>)>,
     errors: BTreeSet<String>,
     /// The emergency stop and the field violation, each as last reported.
     safety_state: [Value; 2],
-    /// Since when a state is expected: the last one, or the first sign of the vehicle.
-    state_expected_since: Option<Instant>,
-    is_offline: bool,
 }
 
 impl Vehicle {
@@ -85,7 +81,7 @@ impl Vehicle {
     fn match_order(&mut self, key: OrderKey, sink: &mut dyn EventSink) -> Option<Token> {
         if self.reported_order.as_ref().is_none_or(|(reported, _)| *reported != key) {
             let mut candidates = self.orders.iter().filter(|(order, _)| *order == key);
-            let token = match (candidates.next(), candidates.next(), self.state_expected_since) {
+            let token = match (candidates.next(), candidates.next(), self.continuity.get_state_expected_since()) {
                 (Some((_, token)), None, _) => *token,
                 (None, _, Some(previous_state_time)) if self.reported_order.is_some() && !key.0.is_empty() => {
                     // The vehicle has accepted an order that the broker did not deliver to the bridge.
@@ -94,7 +90,14 @@ impl Vehicle {
                 }
                 _ => None,
             };
-            self.reported_order = Some((key, token));
+            // The vehicle is past these orders, so a later state with one of their keys reports a new message.
+            let index = self.orders.iter().position(|(order, _)| *order == key);
+            let previous = self.reported_order.replace((key, token));
+            match (index, previous) {
+                (Some(index), _) => drop(self.orders.drain(..=index)),
+                (None, Some((previous_key, _))) => self.orders.retain(|(order, _)| *order != previous_key),
+                (None, None) => {}
+            }
         }
         self.reported_order.as_ref()?.1
     }
@@ -106,33 +109,6 @@ impl Vehicle {
             self.orders.retain(|(key, _)| *key != oldest);
         }
         self.orders.push_back((key, token));
-    }
-
-    fn check_header_id(&mut self, name: &str, header: (u32, Instant), event: &Event<'_>, sink: &mut dyn EventSink) {
-        let Some((previous_id, previous_time)) = self.header_ids.insert(name.into(), header) else {
-            return;
-        };
-        let header_id = header.0;
-        let (event_type, details) = match header_id.checked_sub(previous_id) {
-            Some(0 | 1) => return,
-            Some(distance) => {
-                let (first_id, last_id, count) = (previous_id + 1, header_id - 1, distance - 1);
-                sink.report_loss(count.into(), previous_time);
-                (
-                    "vda5050.dropped",
-                    json!({"topic": name, "firstHeaderId": first_id, "lastHeaderId": last_id, "count": count}),
-                )
-            }
-            None if previous_id == u32::MAX && header_id == 0 => return,
-            None => {
-                // A sender starts at 0 or 1.
-                if header_id > 1 {
-                    sink.report_loss(0, previous_time);
-                }
-                ("vda5050.header_reset", json!({"topic": name, "previousHeaderId": previous_id, "headerId": header_id}))
-            }
-        };
-        sink.record_event(&Event { event_type, payload: details.to_string().as_bytes(), ..*event });
     }
 
     fn record_state_changes(&mut self, state: &Value, template: &Event<'_>, sink: &mut dyn EventSink) {
@@ -173,7 +149,15 @@ pub struct MessageMapper {
 impl MessageMapper {
     /// Expects states of `vehicle` from `time` on, unless it is offline.
     pub fn expect_vehicle(&mut self, vehicle: &str, time: Instant) {
-        self.vehicles.entry(vehicle.into()).or_default().state_expected_since.get_or_insert(time);
+        self.vehicles.entry(vehicle.into()).or_default().continuity.expect_state(time);
+    }
+
+    pub(super) fn list_continuities(&self) -> impl Iterator<Item = (&str, &Continuity)> {
+        self.vehicles.iter().map(|(name, vehicle)| (name.as_str(), &vehicle.continuity))
+    }
+
+    pub(super) fn restore_continuity(&mut self, vehicle: &str, continuity: Continuity) {
+        self.vehicles.entry(vehicle.into()).or_default().continuity = continuity;
     }
 
     /// Whether a state has arrived. Until then, nothing shows that the broker lets the bridge read any.
@@ -184,9 +168,8 @@ impl MessageMapper {
     /// Returns the vehicle whose state is most overdue at `time`, and since when it is expected.
     /// A broker's access list withholds messages without telling the subscriber.
     pub fn find_silent_vehicle(&self, time: Instant) -> Option<(&str, Instant)> {
-        let online = self.vehicles.iter().filter(|(_, vehicle)| !vehicle.is_offline);
-        let expected = online.filter_map(|(name, vehicle)| Some((name.as_str(), vehicle.state_expected_since?)));
-        expected.min_by_key(|(_, since)| *since).filter(|(_, since)| time > *since + STATE_TIMEOUT)
+        let silent = self.list_continuities().filter_map(|(name, it)| Some((name, it.find_silence_start(time)?)));
+        silent.min_by_key(|(_, since)| *since)
     }
 
     /// Records the message unchanged, and the events derived from each of its valid fields.
@@ -203,6 +186,10 @@ impl MessageMapper {
         if result.is_err() {
             let event_type = if message.is_retained { "vda5050.redelivered.invalid" } else { "vda5050.invalid" };
             sink.record_event(&Event { event_type, ..event });
+            if !message.is_retained && parts.is_some_and(|(_, name)| name == "state") {
+                // Its pose, its errors and its safety state are missing.
+                sink.report_loss(0, message.received_at);
+            }
         }
         result
     }
@@ -215,22 +202,26 @@ impl MessageMapper {
         event: &Event<'_>,
         sink: &mut dyn EventSink,
     ) -> Result<(), MapError> {
+        if message.payload.len() > MAX_DOCUMENT_BYTES {
+            return Err(MapError::Limit);
+        }
         let document = parse_document(message.payload)?;
         if self.vehicles.len() >= MAX_VEHICLE_COUNT && !self.vehicles.contains_key(vehicle_name) {
             return Err(MapError::Limit);
         }
         let vehicle = self.vehicles.entry(vehicle_name.into()).or_default();
-        if vehicle.header_ids.len() >= MAX_TOPICS_PER_VEHICLE && !vehicle.header_ids.contains_key(name) {
+        if vehicle.continuity.count_other_topics(name) >= MAX_TOPICS_PER_VEHICLE {
             return Err(MapError::Limit);
         }
-        let order = document["orderId"].as_str().map(|id| (id.to_owned(), document["orderUpdateId"].as_u64()));
+        let update_id = &document["orderUpdateId"];
+        let update_id = read_integer(update_id).map_or_else(|| update_id.clone(), Value::from);
+        let order = document["orderId"].as_str().map(|id| (id.to_owned(), update_id));
         if name == "connection" {
-            vehicle.is_offline = document["connectionState"] != "ONLINE";
-            vehicle.state_expected_since = vehicle.state_expected_since.filter(|_| !vehicle.is_offline);
+            vehicle.continuity.handle_connection(&document["connectionState"], message.received_at, sink);
         }
         let is_sign_of_life = matches!(name, "connection" | "visualization" | "order" | "instantActions");
-        if is_sign_of_life && !vehicle.is_offline && (name == "connection" || !message.is_retained) {
-            vehicle.state_expected_since.get_or_insert(message.received_at);
+        if is_sign_of_life && (name == "connection" || !message.is_retained) {
+            vehicle.continuity.expect_state(message.received_at);
         }
         if message.is_retained {
             // Its position and its safety state may be long outdated.
@@ -241,16 +232,13 @@ impl MessageMapper {
 
         // The broker sends `connection` as a last will, with an outdated `headerId`.
         if name != "connection" {
-            match document["headerId"].as_u64().and_then(|id| u32::try_from(id).ok()) {
-                Some(header_id) => vehicle.check_header_id(name, (header_id, message.received_at), event, sink),
-                // The message arrived, so its number is not missing.
-                None => vehicle.header_ids.get_mut(name).into_iter().for_each(|(id, _)| *id = id.wrapping_add(1)),
-            }
+            let header_id = read_integer(&document["headerId"]);
+            vehicle.continuity.check_header_id(name, header_id, message.received_at, event, sink);
         }
         let event = Event { event_type: &format!("vda5050.{name}"), pose: read_pose(&document), ..*event };
         if name == "state" {
             let citation = order.and_then(|key| vehicle.match_order(key, sink)).map(Citation::from);
-            (vehicle.state_expected_since, vehicle.is_offline) = (Some(message.received_at), false);
+            vehicle.continuity.handle_state(message.received_at, sink);
             self.has_heard_state = true;
             let citation = sink.record_event(&Event { citations: citation.as_slice(), ..event }).map(Citation::from);
             vehicle.record_state_changes(&document, &Event { citations: citation.as_slice(), ..event }, sink);
@@ -274,15 +262,6 @@ fn split_topic(topic: &str) -> Option<(&str, &str)> {
     let version_index = (1..levels.len().saturating_sub(1)).find(|&index| is_version(levels[index]));
     let skipped_count = version_index.map_or(if levels.len() > 3 { 2 } else { 1 }, |index| index + 1);
     Some((prefix.splitn(skipped_count + 1, '/').nth(skipped_count)?, name))
-}
-
-fn parse_document(payload: &[u8]) -> Result<Value, MapError> {
-    if payload.len() > MAX_DOCUMENT_BYTES {
-        return Err(MapError::Limit);
-    }
-    let text = String::from_utf8_lossy(payload);
-    let text = text.trim_start_matches('\u{feff}').trim_end_matches('\0');
-    Ok(Value::Object(serde_json::from_str(text).or_else(|_| serde_json::from_str(&quote_non_finite_numbers(text)))?))
 }
 
 /// Returns the field under its name in version 3, or else that in version 2.

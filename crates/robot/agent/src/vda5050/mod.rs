@@ -2,7 +2,11 @@
 //!
 //! Every entry is in the bridge's own chain and has the flag `observed`: a vehicle signed none of it.
 
+mod checkpoint;
+mod continuity;
+mod document;
 mod mapper;
+mod probe;
 mod subscriber;
 #[cfg(test)]
 mod tests;

@@ -1,13 +1,16 @@
 //! The bridge's MQTT session.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use cbb_client::{Event, InputState, Omissions, Robot};
+use cbb_client::{Arrival, Event, InputState, Omissions, Robot};
 use cbb_format::Token;
 use rumqttc::{AsyncClient, MqttOptions, Packet, QoS, SubscribeReasonCode, TlsConfiguration, Transport};
 use serde_json::json;
 
-use super::{EventSink, MessageMapper, MqttMessage};
+use super::checkpoint::PersistentMapper;
+use super::probe::{DelayProbe, PROBE_INTERVAL};
+use super::{EventSink, MqttMessage};
 use crate::{AgentError, Recorder};
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
@@ -33,12 +36,21 @@ pub struct BridgeOptions {
     pub interfaces: Vec<String>,
     /// The vehicles whose states are expected even if the broker delivers nothing about them.
     pub vehicles: Vec<String>,
+    /// The recorder's directory, in which the bridge keeps the vehicles' last `headerId`s.
+    pub robot_directory: PathBuf,
 }
 
-impl EventSink for &Robot {
+struct RobotSink<'a> {
+    robot: &'a Robot,
+    probe: DelayProbe,
+}
+
+impl EventSink for RobotSink<'_> {
     fn record_event(&mut self, event: &Event<'_>) -> Option<Token> {
         let mut omissions = Omissions::default();
-        let result = self.record_with_omissions(event, &mut omissions);
+        let latest = self.robot.get_monotonic_time();
+        let earliest = latest.saturating_sub(self.probe.confirmed_time.elapsed().as_nanos() as u64);
+        let result = self.robot.record_received(event, Arrival { earliest, latest }, &mut omissions);
         match &result {
             Err(error) => tracing::error!(source = ?event.source, %error, "cannot record a message"),
             Ok(_) if omissions.is_empty() => {}
@@ -48,17 +60,17 @@ impl EventSink for &Robot {
     }
 
     fn report_loss(&mut self, message_count: u64, start_time: Instant) {
-        self.report_dropped_events(message_count, start_time.elapsed());
+        self.robot.report_dropped_events(message_count, start_time.elapsed().max(Duration::from_nanos(1)));
     }
 }
 
 /// Records the broker's traffic until the future is dropped or the broker refuses the bridge.
 ///
 /// Each connection and disconnection is recorded as `vda5050.broker`. The bridge is incomplete
-/// from the broker's last packet before each failure until its next subscription, and while
-/// the states of a vehicle that is online do not arrive.
+/// from the broker's last packet before each failure until its next subscription, while
+/// the states of a vehicle that is not offline do not arrive, and while messages arrive late.
 pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentError {
-    let Some(mut robot) = recorder.get_embedded_robot() else {
+    let Some(robot) = recorder.get_embedded_robot() else {
         return AgentError::Refused("the bridge needs its own robot directory, not an agent's socket".into());
     };
     robot.set_input_state(InputState::Lost);
@@ -75,16 +87,30 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
         paths.map(|path| rumqttc::SubscribeFilter::new(path, QoS::AtLeastOnce)).collect()
     };
     let (client, mut event_loop) = AsyncClient::new(mqtt_options, 16);
-    let mut mapper = MessageMapper::default();
-    options.vehicles.iter().for_each(|vehicle| mapper.expect_vehicle(vehicle, Instant::now()));
+    // A probe must not wait for the acknowledgement of an earlier packet.
+    event_loop.network_options.set_tcp_nodelay(true);
+    let mut state = PersistentMapper::open(&options.robot_directory);
+    options.vehicles.iter().for_each(|vehicle| state.mapper.expect_vehicle(vehicle, Instant::now()));
+    let mut sink = RobotSink { robot, probe: DelayProbe::new() };
+    let mut probe_timer = tokio::time::interval(PROBE_INTERVAL);
+    probe_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let (mut is_subscribed, mut filter_index, mut silence) = (false, 0, None);
     let mut has_warned = false;
     loop {
-        let broker_state = match event_loop.poll().await {
+        // A cancelled poll would lose packets.
+        let mut poll = std::pin::pin!(event_loop.poll());
+        let result = loop {
+            tokio::select! {
+                biased;
+                _ = probe_timer.tick(), if is_subscribed => sink.probe.send_request(&client),
+                result = &mut poll => break result,
+            }
+        };
+        let broker_state = match result {
             Ok(rumqttc::Event::Incoming(Packet::Publish(message))) => {
                 let (topic, payload, is_retained) = (&message.topic, &message.payload, message.retain);
                 let message = MqttMessage { topic, payload, is_retained, received_at: Instant::now() };
-                if let Err(error) = mapper.map_message(message, &mut robot) {
+                if let Err(error) = state.mapper.map_message(message, &mut sink) {
                     tracing::warn!(?topic, %error, "recorded a message as vda5050.invalid");
                 }
                 continue;
@@ -94,6 +120,7 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
             {
                 tracing::info!(host = options.host, port = options.port, "subscribed to the broker");
                 is_subscribed = true;
+                sink.probe.handle_response();
                 json!({"connected": true})
             }
             Ok(rumqttc::Event::Incoming(packet @ (Packet::ConnAck(_) | Packet::SubAck(_)))) => {
@@ -101,22 +128,32 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
                 if filter_index == TOPIC_FILTERS.len() {
                     return AgentError::Refused(format!("the broker refused the subscription {:?}", list_filters(0)));
                 }
+                sink.probe.start_subscription();
                 if let Err(error) = client.try_subscribe_many(list_filters(filter_index)) {
                     return AgentError::Refused(format!("cannot subscribe to {:?}: {error}", list_filters(0)));
                 }
                 continue;
             }
-            Ok(rumqttc::Event::Incoming(Packet::PingResp)) => {
-                match mapper.find_silent_vehicle(Instant::now()) {
+            Ok(rumqttc::Event::Incoming(Packet::UnsubAck(_))) if is_subscribed => {
+                sink.probe.handle_response();
+                state.save_periodically();
+                match state.mapper.find_silent_vehicle(Instant::now()) {
                     Some((vehicle, since)) if silence.as_ref().is_none_or(|(known_since, _)| *known_since != since) => {
-                        tracing::warn!(vehicle, "no state arrives; check the vehicle and the broker's access list");
-                        robot.report_loss(0, since);
+                        tracing::warn!(
+                            vehicle,
+                            "no state arrives; check the vehicle and the broker's access list, \
+                             or publish the connectionState OFFLINE for a vehicle that is switched off"
+                        );
+                        sink.report_loss(0, since);
                         silence = Some((since, robot.report_lost_input()));
                     }
                     Some(_) => {}
                     None => silence = None,
                 }
-                if mapper.has_heard_state() {
+                continue;
+            }
+            Ok(rumqttc::Event::Incoming(Packet::PingResp)) => {
+                if state.mapper.has_heard_state() {
                     // A full spool refuses it, and the overflow entry will account for that span.
                     let _ = robot.record_heartbeat();
                 } else if !std::mem::replace(&mut has_warned, true) {
@@ -137,11 +174,12 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
                     tokio::time::sleep(RECONNECT_DELAY).await;
                     continue;
                 }
+                sink.report_loss(0, sink.probe.confirmed_time);
                 json!({"connected": false, "cause": error.to_string()})
             }
         };
         let payload = broker_state.to_string();
-        robot.record_event(&Event {
+        sink.record_event(&Event {
             event_type: "vda5050.broker",
             payload: payload.as_bytes(),
             observed: true,

@@ -90,7 +90,7 @@ fn does_not_cite_an_order_sent_after_the_vehicle_reported_it() {
 
 #[test]
 fn reports_skipped_header_ids_as_lost_since_the_previous_message_of_their_topic() {
-    let lines = list_lines(&[create_order(1), ("state", json!([])), create_order(5), create_order(0)]);
+    let lines = list_lines(&[create_order(1), ("order", json!([])), create_order(5), create_order(0)]);
     assert_eq!(lines, ["order", "invalid", "loss count=3 since=0", "dropped", "order", "header_reset", "order"]);
     assert_eq!(list_lines(&[create_order(9), create_order(4)])[1], "loss count=0 since=0");
 }
@@ -108,6 +108,9 @@ fn records_an_emergency_stop_beside_any_invalid_field() {
         r#""headerId": 1, "agvPosition": {"x": NaN, "y": 1, "positionInitialized": true}"#,
         r#""headerId": 1, "errors": null, "orderId": 7, "orderUpdateId": -1"#,
         r#""headerId": "1""#,
+        r#""headerId": []"#,
+        r#""headerId": 1, "agvPosition": {"x": 1e+9999, "y": NaN, "positionInitialized": true}"#,
+        r#""headerId": 1, "information": [{"infoDescription": "cut \ud83d"}]"#,
     ];
     for fields in invalid_fields {
         let mut fixture = Fixture::new(&[create_state(0)]);
@@ -167,4 +170,59 @@ fn finds_an_online_vehicle_whose_states_do_not_arrive() {
     assert_eq!(find_vehicle(&fixture, 40), None);
     fixture.mapper.expect_vehicle("acme/8", fixture.get_time(2));
     assert_eq!(find_vehicle(&fixture, 40), Some(("acme/8".into(), 2)));
+}
+
+fn create_connection(state: &str) -> (&'static str, Value) {
+    ("connection", json!({"connectionState": state}))
+}
+
+#[test]
+fn reports_a_broken_connection_as_a_loss_unlike_an_announced_end() {
+    let loss = "loss count=0 since=0";
+    for state in ["CONNECTIONBROKEN", "CONNECTION_BROKEN"] {
+        let messages = [create_state(7), create_connection(state), create_connection("ONLINE"), create_state(0)];
+        assert_eq!(list_lines(&messages), ["state", loss, "connection", "connection", "header_reset", loss, "state"]);
+        for (message_count, is_silent) in [(2, true), (4, false)] {
+            let fixture = Fixture::new(&messages[..message_count]);
+            assert_eq!(fixture.mapper.find_silent_vehicle(fixture.get_time(5)).is_some(), is_silent);
+        }
+    }
+    for state in ["OFFLINE", "HIBERNATING"] {
+        let fixture = Fixture::new(&[create_state(7), create_connection(state), create_connection("CONNECTIONBROKEN")]);
+        assert_eq!(fixture.mapper.find_silent_vehicle(fixture.get_time(99)), None);
+        assert_eq!(fixture.output.lines, ["state", "connection", "connection"]);
+    }
+}
+
+#[test]
+fn reports_a_silence_when_it_ends() {
+    for (name, message) in [create_state(1), create_connection("OFFLINE")] {
+        for (elapsed_seconds, has_loss) in [(30, false), (38, true)] {
+            let mut fixture = Fixture { elapsed_seconds, ..Fixture::new(&[create_state(0)]) };
+            fixture.send_message(&format!("uagv/v2/acme/7/{name}"), &message.to_string(), false);
+            assert_eq!(fixture.output.lines[1] == "loss count=0 since=0", has_loss);
+        }
+    }
+}
+
+#[test]
+fn does_not_cite_a_completed_order_for_a_later_one_with_its_identifier() {
+    let create_message = |name, order_id| (name, json!({"orderId": order_id, "orderUpdateId": 0}));
+    let exchanges = ["a", "b", "a"].map(|id| [create_message("order", id), create_message("state", id)]);
+    let mut messages = exchanges.concat();
+    assert_eq!(list_lines(&messages)[4..], ["order", "state cites=4"]);
+    messages.remove(4);
+    assert_eq!(list_lines(&messages)[4..], ["loss count=1 since=3", "state"]);
+}
+
+#[test]
+fn reads_integers_with_a_decimal_point() {
+    let state = ("state", json!({"headerId": 9.0, "orderId": "a", "orderUpdateId": 0.0}));
+    let lines = list_lines(&[create_order(0), create_state(2), state]);
+    assert_eq!(lines[2..], ["loss count=6 since=1", "dropped", "state cites=0"]);
+}
+
+#[test]
+fn reports_an_unreadable_state_as_a_loss() {
+    assert_eq!(list_lines(&[create_state(0), ("state", json!([]))]), ["state", "invalid", "loss count=0 since=1"]);
 }

@@ -1,0 +1,105 @@
+//! Carries across a restart what each vehicle's next messages must continue.
+//!
+//! An outdated checkpoint only widens an incomplete span.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use cbb_platform::{Clock, Platform, SystemClock};
+use serde::{Deserialize, Serialize};
+
+use super::MessageMapper;
+use super::continuity::Continuity;
+
+const FILE_NAME: &str = "vda5050.json";
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
+    clock_id: Option<String>,
+    monotonic_time: u64,
+    wall_time: i64,
+    vehicles: BTreeMap<String, Continuity<Duration>>,
+}
+
+impl Checkpoint {
+    fn compute_age(&self) -> Duration {
+        let monotonic_time = SystemClock.get_monotonic_time();
+        Duration::from_nanos(if self.clock_id.is_some() && self.clock_id == SystemClock.read_monotonic_clock_id() {
+            monotonic_time.saturating_sub(self.monotonic_time)
+        } else {
+            // The operating system has booted since, and its wall clock may not be set yet.
+            monotonic_time.max(SystemClock.get_wall_time().saturating_sub(self.wall_time).try_into().unwrap_or(0))
+        })
+    }
+}
+
+/// A mapper that continues the previous run's. Dropping it saves a last checkpoint.
+pub(super) struct PersistentMapper {
+    pub mapper: MessageMapper,
+    path: PathBuf,
+    save_time: Instant,
+    writer: Option<JoinHandle<()>>,
+}
+
+impl PersistentMapper {
+    pub fn open(robot_directory: &Path) -> Self {
+        let (path, mut mapper) = (robot_directory.join(FILE_NAME), MessageMapper::default());
+        match std::fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<Checkpoint>(&bytes)?)) {
+            Ok(checkpoint) => {
+                let (now, checkpoint_age) = (Instant::now(), checkpoint.compute_age());
+                let convert_age = |age: Duration| now.checked_sub(age.saturating_add(checkpoint_age)).unwrap_or(now);
+                for (vehicle, continuity) in &checkpoint.vehicles {
+                    mapper.restore_continuity(vehicle, continuity.convert_times(convert_age));
+                }
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => tracing::error!(?path, %error, "cannot check the vehicles' messages against the last run"),
+        }
+        Self { mapper, path, save_time: Instant::now(), writer: None }
+    }
+
+    /// Starts to write a checkpoint if one is due. It never waits for the disk.
+    pub fn save_periodically(&mut self) {
+        if self.save_time.elapsed() >= SAVE_INTERVAL && self.writer.as_ref().is_none_or(JoinHandle::is_finished) {
+            let (path, checkpoint) = (self.path.clone(), self.create_checkpoint());
+            self.join_writer();
+            self.writer = Some(std::thread::spawn(move || write_checkpoint(&path, &checkpoint)));
+            self.save_time = Instant::now();
+        }
+    }
+
+    fn create_checkpoint(&self) -> Checkpoint {
+        let (monotonic_time, wall_time) = (SystemClock.get_monotonic_time(), SystemClock.get_wall_time());
+        let vehicles =
+            self.mapper.list_continuities().map(|(name, it)| (name.into(), it.convert_times(|at| at.elapsed())));
+        Checkpoint {
+            clock_id: SystemClock.read_monotonic_clock_id(),
+            monotonic_time,
+            wall_time,
+            vehicles: vehicles.collect(),
+        }
+    }
+
+    fn join_writer(&mut self) {
+        // A panic of that thread has been printed.
+        let _ = self.writer.take().map(JoinHandle::join);
+    }
+}
+
+impl Drop for PersistentMapper {
+    fn drop(&mut self) {
+        self.join_writer();
+        write_checkpoint(&self.path, &self.create_checkpoint());
+    }
+}
+
+fn write_checkpoint(path: &Path, checkpoint: &Checkpoint) {
+    let bytes = serde_json::to_vec(checkpoint).expect("a checkpoint has only string keys");
+    if let Err(error) = Platform::system().file_system.replace_file(path, &bytes) {
+        tracing::warn!(?path, %error, "cannot save the vehicles' last headerIds");
+    }
+}

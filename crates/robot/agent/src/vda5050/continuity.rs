@@ -1,0 +1,149 @@
+//! Finds the spans in which messages of one vehicle are missing.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use cbb_client::Event;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::EventSink;
+
+/// The standard requires a state at least every 30 s.
+const STATE_TIMEOUT: Duration = Duration::from_secs(35);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LastHeader<Time> {
+    header_id: u32,
+    arrival: Time,
+    /// It is from a checkpoint, so the bridge may have recorded later messages.
+    #[serde(skip)]
+    is_restored: bool,
+}
+
+/// What the next messages of a vehicle must continue. In a checkpoint, each `Time` is an age.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Continuity<Time = Instant> {
+    /// By topic name.
+    headers: BTreeMap<String, LastHeader<Time>>,
+    /// Since when a state is expected: the last one, or the first sign of the vehicle.
+    state_expected_since: Option<Time>,
+    /// The vehicle has announced that it sends no states.
+    is_offline: bool,
+    /// The broker has published the vehicle's last will, and no state has arrived since.
+    is_connection_broken: bool,
+}
+
+impl Default for Continuity {
+    fn default() -> Self {
+        Self { headers: BTreeMap::new(), state_expected_since: None, is_offline: false, is_connection_broken: false }
+    }
+}
+
+impl<Time: Copy> Continuity<Time> {
+    /// Returns a copy for or from a checkpoint.
+    pub fn convert_times<Other>(&self, convert: impl Fn(Time) -> Other) -> Continuity<Other> {
+        let headers = self.headers.iter().map(|(name, &LastHeader { header_id, arrival, .. })| {
+            (name.clone(), LastHeader { header_id, arrival: convert(arrival), is_restored: true })
+        });
+        Continuity {
+            headers: headers.collect(),
+            state_expected_since: self.state_expected_since.map(&convert),
+            is_offline: self.is_offline,
+            is_connection_broken: self.is_connection_broken,
+        }
+    }
+}
+
+impl Continuity {
+    /// Returns how many topics other than `name` have a `headerId`.
+    pub fn count_other_topics(&self, name: &str) -> usize {
+        self.headers.len() - usize::from(self.headers.contains_key(name))
+    }
+
+    pub fn get_state_expected_since(&self) -> Option<Instant> {
+        self.state_expected_since
+    }
+
+    /// Expects states from `time` on, unless the vehicle is offline.
+    pub fn expect_state(&mut self, time: Instant) {
+        if !self.is_offline {
+            self.state_expected_since.get_or_insert(time);
+        }
+    }
+
+    /// Returns since when states are missing, if that is evident at `time`.
+    pub fn find_silence_start(&self, time: Instant) -> Option<Instant> {
+        self.state_expected_since.filter(|since| self.is_connection_broken || time > *since + STATE_TIMEOUT)
+    }
+
+    fn end_silence(&mut self, time: Instant, sink: &mut dyn EventSink) {
+        if let Some(start_time) = self.find_silence_start(time) {
+            sink.report_loss(0, start_time);
+        }
+        (self.state_expected_since, self.is_connection_broken) = (None, false);
+    }
+
+    pub fn handle_state(&mut self, time: Instant, sink: &mut dyn EventSink) {
+        self.end_silence(time, sink);
+        (self.state_expected_since, self.is_offline) = (Some(time), false);
+    }
+
+    pub fn handle_connection(&mut self, connection_state: &Value, time: Instant, sink: &mut dyn EventSink) {
+        match connection_state.as_str() {
+            Some("ONLINE") => self.is_offline = false,
+            Some("OFFLINE" | "HIBERNATING") => {
+                self.end_silence(time, sink);
+                self.is_offline = true;
+            }
+            // The vehicle continues its order, and its states are lost.
+            Some("CONNECTIONBROKEN" | "CONNECTION_BROKEN") if !self.is_offline => {
+                self.is_connection_broken = true;
+                sink.report_loss(0, *self.state_expected_since.get_or_insert(time));
+            }
+            _ => {}
+        }
+    }
+
+    /// Compares the `headerId` of a message of the topic `name` with the previous one.
+    pub fn check_header_id(
+        &mut self,
+        name: &str,
+        header_id: Option<u32>,
+        arrival: Instant,
+        template: &Event<'_>,
+        sink: &mut dyn EventSink,
+    ) {
+        let Some(header_id) = header_id else {
+            // The message arrived, so its number is not missing.
+            self.headers.get_mut(name).into_iter().for_each(|it| it.header_id = it.header_id.wrapping_add(1));
+            return;
+        };
+        let Some(previous) = self.headers.insert(name.into(), LastHeader { header_id, arrival, is_restored: false })
+        else {
+            return;
+        };
+        let previous_id = previous.header_id;
+        let (event_type, details) = match header_id.checked_sub(previous_id) {
+            Some(0 | 1) => return,
+            Some(_) if previous.is_restored => return sink.report_loss(0, previous.arrival),
+            Some(distance) => {
+                let (first_id, last_id, count) = (previous_id + 1, header_id - 1, distance - 1);
+                sink.report_loss(count.into(), previous.arrival);
+                (
+                    "vda5050.dropped",
+                    json!({"topic": name, "firstHeaderId": first_id, "lastHeaderId": last_id, "count": count}),
+                )
+            }
+            None if previous_id == u32::MAX && header_id == 0 => return,
+            None => {
+                // A sender starts at 0 or 1.
+                if header_id > 1 {
+                    sink.report_loss(0, previous.arrival);
+                }
+                ("vda5050.header_reset", json!({"topic": name, "previousHeaderId": previous_id, "headerId": header_id}))
+            }
+        };
+        sink.record_event(&Event { event_type, payload: details.to_string().as_bytes(), ..*template });
+    }
+}
