@@ -212,14 +212,12 @@ def wait_until_covered(fleet: Fleet, port: int) -> datetime:
     def probe_instant() -> datetime | None:
         instant = datetime.now(UTC)
         selection = cbb.Selection("plant", instant, instant, robots=fleet.robots)
-        wait_until(
-            "the instant is sealed",
-            lambda: (
-                publish_message(port, "healthy/state", {})
-                or has_overflow(fleet, instant)
-                or cbb.Client().run_query(selection).covered
-            ),
-        )
+
+        def is_sealed() -> bool:
+            publish_message(port, "healthy/state", {})
+            return has_overflow(fleet, instant) or bool(cbb.Client().run_query(selection).covered)
+
+        wait_until("the instant is sealed", is_sealed)
         return None if has_overflow(fleet, instant) else instant
 
     return wait_until("the bridge is covered", probe_instant)
