@@ -36,7 +36,7 @@ Segments, wire frames, bundles, notes and batch signatures gave no finding.
 
 One wrong guess: the MCAP target's out-of-memory reports looked like our reader allocating a chunk's declared size. The
 stack showed `mcap` reserving up to 4 GiB for a string that it then fails to read. That, and a counter in `mcap` that
-underflows only with overflow checks, are configured around and not fixed.
+underflows only with overflow checks, were configured around until [replay split the records itself](replay-signed-damaged-data.md).
 
 ## Not covered
 

@@ -29,9 +29,11 @@ fn list_seeds() -> Vec<Vec<u8>> {
 }
 
 fn check_input(input: &[u8]) -> Option<()> {
-    let mut reader = MessageReader::new(input);
-    while reader.read_message().ok()?.is_some() {}
-    Some(())
+    let (verification, mut reader) = (MessageReader::new(input).verify(), MessageReader::new(input));
+    for _ in 0..verification.intact_count {
+        assert!(matches!(reader.read_message(), Ok(Some(_))));
+    }
+    verification.damage.is_none().then_some(())
 }
 
 cbb_fuzz::define_target!(list_seeds, check_input);

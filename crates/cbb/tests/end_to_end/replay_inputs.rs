@@ -36,6 +36,7 @@ async fn replays_directories_and_compressed_files_in_order_with_their_times() {
     std::fs::create_dir(cluster.get_path("bag")).unwrap();
     // The pause after the first message is 54 years long.
     let time = 1_700_000_000_000_000_000;
+    (0..10).for_each(|index| write_file(&format!("bag/bag_{index}.mcap"), &encode_recording(&[], true)));
     write_file("bag/bag_2.mcap", &encode_recording(&[("/scan", 0, "a"), ("/scan", time, "b")], true));
     write_file(
         "bag/bag_10.mcap.zstd",
@@ -48,7 +49,11 @@ async fn replays_directories_and_compressed_files_in_order_with_their_times() {
     replay("last.mcap old.db3").await.assert_error(2, "ros2 bag convert");
     replay("old.bag").await.assert_error(2, "mcap convert");
     replay("bag last.mcap").await.assert_success();
-    write_file("bag/metadata.yaml", b"info:\n  relative_file_paths:\n    - bag_1.mcap\n    - bag_2.mcap\n");
+    std::fs::remove_file(cluster.get_path("bag/bag_1.mcap")).unwrap();
+    replay("bag").await.assert_error(2, "expected the split with index=1");
+    let list = String::from_iter((0..10).map(|index| format!("    - bag_{index}.mcap\n    # a comment\n")));
+    let metadata = format!("rosbag2_bagfile_information:\n  relative_file_paths:\n{list}    - bag_10.mcap.zstd\n");
+    write_file("bag/metadata.yaml", metadata.as_bytes());
     replay("bag").await.assert_error(2, "bag_1.mcap");
 
     let selection = select_since(start);
@@ -64,7 +69,7 @@ async fn replays_directories_and_compressed_files_in_order_with_their_times() {
 #[tokio::test]
 async fn signs_nothing_of_a_corrupt_chunk_and_names_the_span() {
     let cluster = TestCluster::start().await;
-    for (robot, has_chunk, expected_count) in [("chunked", true, 0), ("unchunked", false, 2)] {
+    for (robot, has_chunk) in [("chunked", true), ("unchunked", false)] {
         let start = Timestamp::now();
         enroll_robot(&cluster, robot).await;
         let mut file = encode_recording(&[("/scan", 1, "speed=1"), ("/scan", 2, "speed=2")], has_chunk);
@@ -73,12 +78,35 @@ async fn signs_nothing_of_a_corrupt_chunk_and_names_the_span() {
         std::fs::write(cluster.get_path("corrupt.mcap"), file).unwrap();
         cluster.run(&format!("robot replay corrupt.mcap --robot-dir {robot}")).await.assert_error(2, "CRC");
         let answer = run_query(&cluster, &format!("{} --robot {robot}", select_since(start))).await;
-        assert_eq!(list_payloads(&answer).len(), expected_count);
-        let mut spans = answer["incomplete"].as_array().unwrap().iter().filter(|span| span["reason"] == "overflow");
-        let get_time = |value: &Value| value.as_str().unwrap().parse::<Timestamp>().unwrap();
-        let span_start = get_time(&spans.next().unwrap()["from"]);
-        assert!(list_events(&answer).iter().all(|event| span_start <= get_time(&event["earliest"])));
+        assert_eq!(list_payloads(&answer), [""; 0]);
+        assert!(list_field(&answer["incomplete"], "reason").contains(&"overflow"));
     }
+}
+
+#[tokio::test]
+async fn names_the_span_of_a_file_that_has_fewer_messages_than_its_statistics() {
+    let (cluster, start) = (TestCluster::start().await, Timestamp::now());
+    enroll_robot(&cluster, "robot").await;
+    let options = mcap::WriteOptions::new().compression(None).emit_message_indexes(false).chunk_size(Some(1));
+    let mut writer = options.calculate_data_section_crc(false).create(std::io::Cursor::new(Vec::new())).unwrap();
+    let channel_id = writer.add_channel(0, "/scan", "raw", &BTreeMap::new()).unwrap();
+    for (log_time, payload) in [(1, b"a"), (2, b"b"), (3, b"c")] {
+        let header = mcap::records::MessageHeader { channel_id, sequence: 0, log_time, publish_time: 0 };
+        writer.write_to_known_channel(&header, payload).unwrap();
+    }
+    let summary = writer.finish().unwrap();
+    let mut file = writer.into_inner().into_inner();
+    let chunk = summary.chunk_indexes.iter().find(|chunk| chunk.message_start_time == 2).unwrap();
+    // The chunk becomes a private record, which a reader must skip.
+    file[chunk.chunk_start_offset as usize] ^= 0x80;
+    std::fs::write(cluster.get_path("corrupt.mcap"), file).unwrap();
+    cluster.run("robot replay corrupt.mcap --robot-dir robot").await.assert_error(2, "statistics count 3 messages");
+    let answer = run_query(&cluster, &select_since(start)).await;
+    assert_eq!(list_payloads(&answer), ["a", "c"]);
+    let mut spans = answer["incomplete"].as_array().unwrap().iter().filter(|span| span["reason"] == "overflow");
+    let get_time = |value: &Value| value.as_str().unwrap().parse::<Timestamp>().unwrap();
+    let span_start = get_time(&spans.next().unwrap()["from"]);
+    assert!(list_events(&answer).iter().all(|event| span_start <= get_time(&event["earliest"])));
 }
 
 #[tokio::test]

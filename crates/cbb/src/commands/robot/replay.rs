@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_agent::replay::{Replay, ReplayError, ReplayOptions, list_recording_files};
+use cbb_agent::replay::{RecordingFile, Replay, ReplayError, ReplayOptions, list_recording_files};
 
 use crate::commands::agent::{UploadArguments, listen_for_termination, parse_seconds};
 use crate::destination::{set_progress_template, start_spinner};
@@ -49,27 +49,32 @@ fn classify_error(path: &Path, error: ReplayError) -> anyhow::Error {
 }
 
 pub async fn run(arguments: Arguments) -> CommandResult {
-    let progress = start_spinner("opening the spool");
-    let (mut files, mut total_bytes) = (Vec::new(), 0);
-    for path in &arguments.recordings {
-        files.extend(list_recording_files(path).map_err(|error| classify_error(path, error))?);
+    let progress = start_spinner("opening the recordings");
+    // A wrong input is refused, and each file is verified, before anything is signed.
+    let mut files = Vec::new();
+    for recording in &arguments.recordings {
+        for path in list_recording_files(recording).map_err(|error| classify_error(recording, error))? {
+            files.push(RecordingFile::new(path.clone()).map_err(|error| classify_error(&path, error))?);
+        }
     }
-    // A wrong input is refused before anything is signed. A pipe can be read only once.
-    for file in files.iter().filter(|file| file.path.is_file() || !file.path.exists()) {
-        file.open(|file| file).map_err(|error| classify_error(&file.path, error))?;
-        total_bytes += file.path.metadata()?.len();
+    progress.set_length(files.iter().map(|file| file.byte_count).sum());
+    set_progress_template(&progress, "{wide_bar} {bytes}/{total_bytes} verified");
+    let mut verifications = Vec::new();
+    for file in &files {
+        let reader = file.open(|file| progress.wrap_read(file)).map_err(|error| classify_error(&file.path, error))?;
+        verifications.push(reader.verify());
     }
-    progress.set_length(total_bytes);
+    progress.reset();
     let stop = listen_for_termination()?;
     let robot = arguments.upload.open_robot(&arguments.robot_directory)?.start(Arc::new(()));
     set_progress_template(&progress, "{wide_bar} {bytes}/{total_bytes} replayed");
     let Arguments { speed, max_pause, pose_topic, .. } = arguments;
     let mut replay = Replay::new(&robot, ReplayOptions { speed, max_pause, pose_topic: pose_topic.clone() });
     let replay_files = async {
-        for file in &files {
+        for (file, verification) in files.iter().zip(verifications) {
             let reader = file.open(|file| progress.wrap_read(file));
             let reader = reader.inspect_err(|_| robot.report_dropped_events(0, Duration::from_nanos(1)));
-            let result = async { replay.replay_file(reader?).await }.await;
+            let result = async { replay.replay_file(reader?, verification).await }.await;
             result.map_err(|error| classify_error(&file.path, error))?;
         }
         anyhow::Ok(true)

@@ -1,28 +1,51 @@
-//! Finds the MCAP files of a recording, and names the conversion of other formats.
+//! Opens the MCAP files of a recording, and names the conversion of other formats.
 
-use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Seek};
+use std::path::PathBuf;
 
 use super::{MessageReader, ReplayError};
 
 const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
-const ROSBAG2_CONVERSION: &str = "convert it with `ros2 bag convert -i DIRECTORY -o OPTIONS.yaml` and \
+pub(super) const ROSBAG2_CONVERSION: &str = "convert it with `ros2 bag convert -i DIRECTORY -o OPTIONS.yaml` and \
     `storage_id: mcap`, or with `rosbags-convert --src DIRECTORY --dst OUTPUT --dst-storage mcap`";
 
 /// An MCAP file, which may be compressed as a whole.
 pub struct RecordingFile {
     /// Where it is.
     pub path: PathBuf,
+    /// Its size.
+    pub byte_count: u64,
+    /// The content of a pipe, which can be read only once.
+    temporary_copy: Option<File>,
 }
 
 impl RecordingFile {
+    /// Checks that `path` is an MCAP file. A pipe is copied to a temporary file.
+    pub fn new(path: PathBuf) -> Result<Self, ReplayError> {
+        let metadata = path.metadata()?;
+        let mut file = Self { path, byte_count: metadata.len(), temporary_copy: None };
+        if !metadata.is_file() {
+            let (mut input, mut copy) = (File::open(&file.path)?, tempfile::tempfile()?);
+            // An endless input of another kind is refused before it fills the disk.
+            file.byte_count = io::copy(&mut (&mut input).take(1 << 20), &mut copy)?;
+            file.temporary_copy = Some(copy.try_clone()?);
+            file.open(|file| file)?;
+            copy.seek(io::SeekFrom::End(0))?;
+            file.byte_count += io::copy(&mut input, &mut copy)?;
+        }
+        file.open(|file| file)?;
+        Ok(file)
+    }
+
     /// Opens the file. `wrap_file` can observe the progress.
-    pub fn open<R: Read + 'static>(
+    pub fn open<R: Read + 'static, F: FnOnce(File) -> R>(
         &self,
-        wrap_file: impl FnOnce(File) -> R,
-    ) -> Result<MessageReader<impl Read + 'static>, ReplayError> {
-        let mut file = BufReader::new(wrap_file(File::open(&self.path)?));
+        wrap_file: F,
+    ) -> Result<MessageReader<impl Read + use<R, F>>, ReplayError> {
+        let mut file = self.temporary_copy.as_ref().map_or_else(|| File::open(&self.path), File::try_clone)?;
+        file.rewind()?;
+        let mut file = BufReader::new(wrap_file(file));
         let is_compressed = file.fill_buf()?.starts_with(ZSTD_MAGIC);
         let mut input: Box<dyn BufRead> =
             if is_compressed { Box::new(BufReader::new(zstd::Decoder::with_buffer(file)?)) } else { Box::new(file) };
@@ -48,38 +71,4 @@ impl RecordingFile {
             Err(ReplayError::Unsupported(text))
         })
     }
-}
-
-/// Returns the file at `path`, or the files of the rosbag2 directory there in recorded order.
-pub fn list_recording_files(path: &Path) -> Result<Vec<RecordingFile>, ReplayError> {
-    let directory = if path.ends_with("metadata.yaml") { path.with_file_name(".") } else { path.to_owned() };
-    if !directory.is_dir() {
-        return Ok(vec![RecordingFile { path: path.into() }]);
-    }
-    // A recorder that was killed leaves no metadata.
-    let metadata = fs::read_to_string(directory.join("metadata.yaml")).unwrap_or_default();
-    if metadata.lines().any(|line| line.replace(['"', ' '], "").eq_ignore_ascii_case("compression_mode:message")) {
-        return Err(ReplayError::Unsupported(format!("each message is compressed; {ROSBAG2_CONVERSION}")));
-    }
-    let listed_lines = metadata.lines().skip_while(|line| line.trim() != "relative_file_paths:").skip(1);
-    let mut names: Vec<String> = (listed_lines.map_while(|line| line.trim().strip_prefix("- ")))
-        .filter_map(|path| Some(path.trim_matches(['"', '\'']).rsplit('/').next()?.into()))
-        .collect();
-    if names.is_empty() {
-        for entry in fs::read_dir(&directory)? {
-            names.extend(entry?.file_name().into_string());
-        }
-        let extensions = [".mcap", ".mcap.zstd", ".mcap.zst", ".db3", ".db3.zstd", ".bag"];
-        names.retain(|name| !name.starts_with('.') && extensions.iter().any(|extension| name.ends_with(extension)));
-        names.sort_by_cached_key(|name| {
-            let (prefix, suffix) = name.rsplit_once('_').unwrap_or((name, ""));
-            (prefix.to_owned(), suffix.split('.').next().and_then(|number| number.parse::<u64>().ok()), name.clone())
-        });
-        // rosbag2 deletes a file after it has compressed it.
-        names.dedup_by(|name, previous_name| name.starts_with(previous_name.as_str()));
-    }
-    if names.is_empty() {
-        return Err(ReplayError::Unsupported("the directory has no .mcap or .mcap.zstd file".into()));
-    }
-    Ok(names.into_iter().map(|name| RecordingFile { path: directory.join(name) }).collect())
 }

@@ -1,7 +1,9 @@
 //! Records the messages of MCAP files as live events.
 
+mod directory;
 mod files;
 mod reader;
+mod records;
 mod ros;
 
 use std::collections::HashMap;
@@ -13,9 +15,10 @@ use cbb_client::{ClientError, Event, Omissions, RecordError, Robot};
 use cbb_format::ChannelSchema;
 use tokio::time::Instant;
 
-pub use files::{RecordingFile, list_recording_files};
-use reader::MAX_DEFINITION_BYTES;
-pub use reader::{Channel, Message, MessageReader};
+pub use directory::list_recording_files;
+pub use files::RecordingFile;
+pub use reader::{Channel, Message, MessageReader, Verification};
+pub use records::McapDamage;
 
 const SPOOL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -27,18 +30,10 @@ pub enum ReplayError {
     Read(#[from] io::Error),
     /// The file is not MCAP, or is damaged.
     #[error("invalid MCAP file: {0}")]
-    Format(#[from] mcap::McapError),
-    /// A record refers to a channel or schema that no earlier record defines.
-    #[error("invalid MCAP file: {kind} id={id} is used before it is defined")]
-    UndefinedId {
-        /// `channel` or `schema`.
-        kind: &'static str,
-        /// The identifier in the file.
-        id: u16,
-    },
-    /// The file defines more than can be held in memory.
-    #[error("the file's schemas and channels exceed limit_bytes={MAX_DEFINITION_BYTES}")]
-    DefinitionsTooLarge,
+    Format(#[from] McapDamage),
+    /// The files of a rosbag2 directory cannot be determined, or some are missing.
+    #[error("invalid rosbag2 directory: {0}")]
+    Directory(String),
     /// The input is a recording of another kind. The text names it, and its conversion.
     #[error("{0}")]
     Unsupported(String),
@@ -85,8 +80,13 @@ impl<'a> Replay<'a> {
         Self { robot, options, totals: ReplayTotals::default(), channels_in_force: HashMap::new(), schedule: None }
     }
 
-    /// Records each message of `reader`. An error or a cancellation is declared as a loss.
-    pub async fn replay_file(&mut self, mut reader: MessageReader<impl Read>) -> Result<(), ReplayError> {
+    /// Records the messages of `reader` that `verification` of the same file found intact.
+    /// Damage, an error or a cancellation is declared as a loss.
+    pub async fn replay_file(
+        &mut self,
+        mut reader: MessageReader<impl Read>,
+        verification: Verification,
+    ) -> Result<(), ReplayError> {
         /// Declares a loss from `start_time` on, or else from now on, unless it is forgotten.
         struct LossGuard<'a>(&'a Robot, Option<Instant>);
         impl Drop for LossGuard<'_> {
@@ -94,14 +94,11 @@ impl<'a> Replay<'a> {
                 self.0.report_dropped_events(0, self.1.map_or(Duration::from_nanos(1), |time| time.elapsed()));
             }
         }
-        let (start_time, mut guard) = (Instant::now(), LossGuard(self.robot, None));
-        let mut note_error = |error: &ReplayError| {
-            use mcap::McapError::{BadChunkCrc, UnexpectedEof};
-            // Any other damage can be noticed after messages that it has altered.
-            let is_located = matches!(error, ReplayError::Format(BadChunkCrc { .. } | UnexpectedEof));
-            guard.1 = (!is_located).then_some(start_time);
-        };
-        while let Some(message) = reader.read_message().inspect_err(&mut note_error)? {
+        // Messages can be missing between the intact ones of a file whose damage has no known offset.
+        let is_unlocated = matches!(verification.damage, Some(McapDamage::Unlocated(_)));
+        let guard = LossGuard(self.robot, is_unlocated.then(Instant::now));
+        for _ in 0..verification.intact_count {
+            let message = reader.read_message()?.ok_or(McapDamage::Truncated)?;
             self.wait_until_due(message.times.log_time).await;
             wait_for_capacity(self.robot, message.payload.len()).await?;
             let mut omissions = Omissions::default();
@@ -115,6 +112,9 @@ impl<'a> Replay<'a> {
                 self.totals.refused_count += 1;
             }
             tokio::task::coop::consume_budget().await;
+        }
+        if let Some(damage) = verification.damage {
+            return Err(damage.into());
         }
         std::mem::forget(guard);
         Ok(())

@@ -59,18 +59,30 @@ impl<'a> FieldReader<'a> {
     }
 }
 
-fn get_type_name(schema: &ChannelSchema) -> &str {
-    schema.schema.as_ref().and_then(|schema| schema.name.rsplit('/').next()).unwrap_or_default()
+/// Returns the package and the name of `PACKAGE/msg/NAME` or `PACKAGE/NAME`.
+fn split_type_name(schema: &ChannelSchema) -> (&str, &str) {
+    let full_name = schema.schema.as_ref().map_or("", |schema| &schema.name);
+    let (package, name) = full_name.split_once('/').unwrap_or(("", full_name));
+    (package, name.strip_prefix("msg/").unwrap_or(name))
 }
 
 /// Returns the position and the yaw of a message of `geometry_msgs` or `nav_msgs`.
 pub(super) fn decode_pose(schema: &ChannelSchema, payload: &[u8]) -> Result<Pose, String> {
-    let type_name = get_type_name(schema);
-    let (has_header, has_child_frame) = match type_name {
-        "Odometry" | "TransformStamped" => (true, true),
-        "PoseStamped" | "PoseWithCovarianceStamped" | "PointStamped" => (true, false),
-        "Pose" | "PoseWithCovariance" | "Transform" | "Pose2D" | "Point" => (false, false),
-        _ => return Err(format!("type={type_name:?} has none; use one such as Odometry or PoseStamped")),
+    let (package, type_name) = split_type_name(schema);
+    // Another package can give the same name to other fields. The last value counts covariances and twists.
+    let (has_header, has_child_frame, trailing_float_count) = match (package, type_name) {
+        ("nav_msgs", "Odometry") => (true, true, 78),
+        ("geometry_msgs", "TransformStamped") => (true, true, 0),
+        ("geometry_msgs", "PoseStamped" | "PointStamped") => (true, false, 0),
+        ("geometry_msgs", "PoseWithCovarianceStamped") => (true, false, 36),
+        ("geometry_msgs", "PoseWithCovariance") => (false, false, 36),
+        ("geometry_msgs", "Pose" | "Transform" | "Pose2D" | "Point") => (false, false, 0),
+        _ => {
+            return Err(format!(
+                "type={type_name:?} of package={package:?} has no known pose; \
+                 use one such as nav_msgs/Odometry or geometry_msgs/PoseStamped"
+            ));
+        }
     };
     let read_pose = || {
         let mut reader = FieldReader::new(&schema.message_encoding, payload)?;
@@ -88,19 +100,31 @@ pub(super) fn decode_pose(schema: &ChannelSchema, payload: &[u8]) -> Result<Pose
                 reader.read_floats().map(|[x, y, z, w]| (2.0 * (w * z + x * y)).atan2(w * w + x * x - y * y - z * z))?
             }
         };
-        Some(Pose::from_metres(x, y, heading).map_err(|error| error.to_string()))
+        // A message of another length has a changed definition. CDR may pad to a multiple of 4 bytes.
+        let padding_bytes = (reader.bytes.len() - reader.offset).checked_sub(8 * trailing_float_count)?;
+        (padding_bytes < 4).then(|| Pose::from_metres(x, y, heading).map_err(|error| error.to_string()))
     };
     read_pose().unwrap_or_else(|| Err(format!("the message is not a {type_name} in cdr or ros1 encoding")))
 }
 
-fn list_durabilities(schema: &ChannelSchema) -> impl Iterator<Item = &str> {
-    let lines = schema.metadata.get(QOS_KEY).into_iter().flat_map(|profiles| profiles.lines());
-    lines.filter_map(|line| Some(line.split_once("durability:")?.1.trim()))
+/// Returns the durability that each publisher of `topic` offered. rosbag2 writes a number or a name.
+pub(super) fn list_durabilities(topic: &str, schema: &ChannelSchema) -> Vec<String> {
+    #[derive(serde::Deserialize)]
+    struct QosProfile {
+        #[serde(default)]
+        durability: String,
+    }
+    let text = schema.metadata.get(QOS_KEY).map_or("", String::as_str);
+    let profiles: Option<Vec<QosProfile>> = serde_saphyr::from_str(text).unwrap_or_else(|error| {
+        tracing::warn!(topic, %error, "cannot parse {QOS_KEY}, so the topic does not count as latched");
+        None
+    });
+    profiles.into_iter().flatten().map(|profile| profile.durability).collect()
 }
 
 /// Whether a publisher keeps its messages for later subscribers. Those of `/rosout` expire in seconds.
-pub(super) fn is_latched(topic: &str, schema: &ChannelSchema) -> bool {
-    let is_offered = list_durabilities(schema).any(|durability| matches!(durability, "1" | "transient_local"))
+pub(super) fn is_latched(topic: &str, schema: &ChannelSchema, durabilities: &[String]) -> bool {
+    let is_offered = durabilities.iter().any(|durability| matches!(durability.as_str(), "1" | "transient_local"))
         || schema.metadata.get("latching").is_some_and(|value| matches!(value.as_str(), "1" | "true"));
     (is_offered && topic != "/rosout") || topic.ends_with(STATIC_TRANSFORM_TOPIC)
 }
@@ -114,17 +138,15 @@ pub(super) fn identify_publisher(channel: &Channel, payload: &[u8]) -> String {
     let (name, identity) = match (list_child_frames(schema, payload), schema.metadata.get("callerid")) {
         (Some(frames), _) => ("frames", frames.join(&0)),
         (None, Some(node_name)) => ("node", node_name.clone().into()),
-        _ if list_durabilities(schema).count() > 1 || topic.ends_with(STATIC_TRANSFORM_TOPIC) => {
-            ("message", payload.into())
-        }
+        _ if channel.publisher_count > 1 || topic.ends_with(STATIC_TRANSFORM_TOPIC) => ("message", payload.into()),
         _ => return String::new(),
     };
     format!("{name}={} ", &cbb_crypto::sha256(&[&identity]).to_string()[..16])
 }
 
 fn list_child_frames<'a>(schema: &ChannelSchema, payload: &'a [u8]) -> Option<Vec<&'a [u8]>> {
-    let mut reader =
-        FieldReader::new(&schema.message_encoding, payload).filter(|_| get_type_name(schema) == "TFMessage")?;
+    let is_transform_list = split_type_name(schema) == ("tf2_msgs", "TFMessage");
+    let mut reader = FieldReader::new(&schema.message_encoding, payload).filter(|_| is_transform_list)?;
     let transform_count = u32::from_le_bytes(reader.read_number()?);
     let read_frame = |_| {
         reader.skip_header()?;
@@ -163,12 +185,13 @@ mod tests {
 
     #[test]
     fn decodes_poses_after_frames_of_any_length() {
-        for (name, frames) in [
-            ("nav_msgs/msg/Odometry", &["odom", "base_link"][..]),
-            ("geometry_msgs/msg/PoseStamped", &["map"]),
-            ("geometry_msgs/msg/PoseWithCovarianceStamped", &["world"]),
+        for (name, frames, trailing_float_count) in [
+            ("nav_msgs/msg/Odometry", &["odom", "base_link"][..], 78),
+            ("geometry_msgs/msg/PoseStamped", &["map"], 0),
+            ("geometry_msgs/PoseWithCovarianceStamped", &["world"], 36),
         ] {
-            let (schema, payload) = (create_schema(name, &[]), encode_pose(&[], frames, 1.5));
+            let payload = [encode_pose(&[], frames, 1.5), vec![0; 8 * trailing_float_count]].concat();
+            let schema = create_schema(name, &[]);
             assert_eq!(decode_pose(&schema, &payload), Ok(Pose { x_mm: 1500, y_mm: -2000, heading: 15_708 }));
             assert!((0..payload.len()).all(|length| decode_pose(&schema, &payload[..length]).is_err()));
         }
@@ -176,9 +199,18 @@ mod tests {
     }
 
     #[test]
+    fn reads_no_pose_from_another_type_of_the_same_name() {
+        let plain_payload = [&[0, 1, 0, 0], [1.0, 2.0, 0.0].map(f64::to_le_bytes).as_flattened()].concat();
+        let decode = |name, payload: &[u8]| decode_pose(&create_schema(name, &[]), payload);
+        assert_eq!(decode("geometry_msgs/msg/Pose2D", &plain_payload), Ok(Pose { x_mm: 1000, y_mm: 2000, heading: 0 }));
+        assert!(decode("acme_msgs/msg/Pose2D", &plain_payload).unwrap_err().contains("acme_msgs"));
+        assert!(decode("geometry_msgs/msg/Pose2D", &encode_pose(&[], &["map"], 1.5)).is_err());
+    }
+
+    #[test]
     fn replaces_a_static_transform_only_by_one_of_the_same_frame() {
         let schema = create_schema("tf2_msgs/msg/TFMessage", &["transient_local"]);
-        let channel = Channel { topic: "/tf_static".into(), schema, is_latched: true };
+        let channel = Channel::new("/tf_static".into(), schema);
         let identify = |frame, x| identify_publisher(&channel, &encode_pose(&[1, 0, 0, 0], &["base", frame], x));
         assert_eq!(identify("laser", 1.0), identify("laser", 2.0));
         assert_ne!(identify("laser", 1.0), identify("camera", 1.0));
@@ -187,6 +219,17 @@ mod tests {
     #[test]
     fn recognizes_both_spellings_of_transient_local() {
         let cases = [&["1"][..], &["volatile", "transient_local"], &["2"], &[]];
-        assert_eq!(cases.map(|case| is_latched("/map", &create_schema("", case))), [true, true, false, false]);
+        let is_map_latched = |case| Channel::new("/map".into(), create_schema("", case)).is_latched;
+        assert_eq!(cases.map(is_map_latched), [true, true, false, false]);
+    }
+
+    #[test]
+    fn reads_the_durability_in_any_style_of_yaml() {
+        let cases = ["[{depth: 1, durability: 1}]", "- durability: 'transient_local' # latched", "# durability: 1", ""];
+        let is_map_latched = |text: &str| {
+            let schema = ChannelSchema { metadata: [(QOS_KEY.into(), text.into())].into(), ..create_schema("", &[]) };
+            Channel::new("/map".into(), schema).is_latched
+        };
+        assert_eq!(cases.map(is_map_latched), [true, true, false, false]);
     }
 }
