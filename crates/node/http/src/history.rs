@@ -176,7 +176,7 @@ async fn change_retention(
         return Err(CommandError::invalid("event type", reason).into());
     }
     // One slow clock must not shorten the grace period.
-    let time = state.node.replica.get_time_interval().map_or_else(|| state.node.get_wall_time(), |now| now.latest);
+    let time = state.get_confirmed_time().await?;
     let command = Command::Retention(RetentionCommand::ChangeRulesWithGrace { change, time });
     state.propose_audited(&principal, "retention.change", None, &request, command).await?;
     Ok(Json(RetentionPolicy { unrecorded_types, ..describe_retention(&state.node.control.get_state(), time) }))

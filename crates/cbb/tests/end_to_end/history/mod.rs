@@ -5,6 +5,7 @@ mod bucket;
 mod damage;
 mod faulty_proxy;
 mod formats;
+mod holds;
 mod identity;
 mod orphans;
 mod restore;
@@ -131,6 +132,10 @@ async fn erase_stores(cluster: &TestCluster) {
 async fn advance_clocks(cluster: &TestCluster, day_count: i64) {
     let faults = NodeFaults { clock_offset_ns: day_count * DAY_NS, ..NodeFaults::default() };
     restart_nodes(cluster, |_| faults.write_file(&cluster.get_path("cluster/faults.json")).unwrap()).await;
+}
+
+fn get_shifted_time(day_count: i64) -> Timestamp {
+    Timestamp::now() + jiff::SignedDuration::from_nanos(day_count * DAY_NS)
 }
 
 /// Returns the files of the workspace whose path contains `pattern`, with their sizes, largest first.

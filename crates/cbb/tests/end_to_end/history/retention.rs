@@ -160,10 +160,6 @@ async fn hold_keeps_the_causes_that_its_answer_omits_and_other_targets_are_expir
     assert!(list_finding_kinds(&cluster).await.iter().all(|kind| kind == "clock_anomaly"));
 }
 
-fn get_shifted_time(day_count: i64) -> Timestamp {
-    Timestamp::now() + jiff::SignedDuration::from_nanos(day_count * DAY_NS)
-}
-
 #[tokio::test]
 async fn robot_that_was_off_across_the_cutoff_is_covered_in_a_recent_window() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
@@ -277,4 +273,25 @@ async fn hold_warns_of_an_expiry_that_its_node_has_missed() {
         let output = cluster.run(&format!("hold create {name} {} --type {name}", incident.selection)).await;
         assert_eq!(output.assert_success().stderr.contains("already expired"), is_expired, "{name}");
     }
+}
+
+#[tokio::test]
+async fn rule_is_refused_without_a_confirmed_time() {
+    use crate::node_faults::{FAULT_SETTING, set_faults, wait_for_problem};
+    let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
+    cluster.nodes.stop().await.unwrap();
+    for index in 0..3 {
+        set_faults(&cluster, index, NodeFaults { clock_offset_ns: -10 * index as i64 * DAY_NS, ..Default::default() });
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    wait_for_problem(&cluster, 1, "no other node confirms").await;
+    let address = crate::http::get_loopback_address(&cluster, 1);
+    let (token, rule) = (crate::http::read_administrator_token(&cluster), r#"{"types": [], "max_age_seconds": 1}"#);
+    wait_until("the rule is refused for lack of a confirmed time", async || {
+        let (status, body) =
+            crate::http::send_request(address, cbb_api::Method::POST, "/v1/retention", &token, rule).await;
+        assert_eq!(status, 503, "{body}");
+        body.contains("cannot date a change").then_some(())
+    })
+    .await;
 }

@@ -1,6 +1,6 @@
 //! Determines what a hold keeps. It is evaluated anew for each pass, so it covers late uploads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_archive::RetentionPlan;
 use cbb_causality::{ClockPolicy, Window};
@@ -53,25 +53,46 @@ fn list_held_entries(answer: &Answer) -> BTreeMap<ChainId, SequenceSet> {
 }
 
 /// Answers a selection in slices of its window that fit in memory.
+///
+/// An area selects a robot for the whole window, so the robots that it selects in any slice are queried again by name.
 pub(super) struct SlicedQuery<'a> {
     node: &'a Node,
     selection: Selection,
-    slices: Vec<(i64, i64)>,
+    slices: Vec<Selection>,
+    /// The robots that the area has selected in a part of the window.
+    selected_robots: BTreeSet<String>,
 }
 
 impl<'a> SlicedQuery<'a> {
     pub fn new(node: &'a Node, selection: Selection) -> Self {
-        Self { node, slices: vec![(selection.from, selection.to)], selection }
+        Self { node, slices: vec![selection.clone()], selection, selected_robots: BTreeSet::new() }
+    }
+
+    fn pop_slice(&mut self) -> Option<Selection> {
+        self.slices.pop().or_else(|| {
+            let robots = std::iter::from_fn(|| self.selected_robots.pop_first()).take(Selection::MAX_NAMES);
+            let robots = Vec::from_iter(robots);
+            (!robots.is_empty()).then(|| Selection { robots, zones: Vec::new(), near: None, ..self.selection.clone() })
+        })
     }
 
     pub async fn run_next(&mut self) -> Result<Option<QueryResult>, String> {
         let queries = self.node.queries.with_scope(cbb_evidence::SiteScope::All);
-        while let Some((from, to)) = self.slices.pop() {
-            match queries.run_query_in_memory(Selection { from, to, ..self.selection.clone() }).await {
+        while let Some(slice) = self.pop_slice() {
+            let Selection { from, to, .. } = slice;
+            match queries.run_query_in_memory(slice.clone()).await {
                 Err(QueryError::TooLarge { .. }) if from.abs_diff(to) > MIN_SLICE_NS => {
-                    self.slices.extend([(from, from.midpoint(to)), (from.midpoint(to), to)]);
+                    let middle = from.midpoint(to);
+                    self.slices
+                        .extend([Selection { to: middle, ..slice.clone() }, Selection { from: middle, ..slice }]);
                 }
-                result => return result.map(Some).map_err(|error| error.to_string()),
+                result => {
+                    let result = result.map_err(|error| error.to_string())?;
+                    if slice != self.selection && (!slice.zones.is_empty() || slice.near.is_some()) {
+                        self.selected_robots.extend(result.get_answer().get_summary().selected.iter().cloned());
+                    }
+                    return Ok(Some(result));
+                }
             }
         }
         Ok(None)

@@ -1,0 +1,31 @@
+//! What retention leaves of a held answer.
+
+use super::*;
+
+#[tokio::test]
+async fn zone_hold_beyond_the_memory_limit_keeps_what_a_robot_cited_before_it_entered() {
+    let robots = ["cart", "forklift", "planner"];
+    let cluster = start_with_robots(&format!("{DIRECTORY_ARCHIVE}[query]\nmemory_mib = 16"), &robots).await;
+    let order = record_with(&cluster, "planner", "", &[json!({"type": "order", "zone": "office"})]).await.remove(0);
+    // The hold's margin and the records that bracket it then exclude the order.
+    for (robot, zone) in robots.into_iter().zip(["dock", "yard", "office"]).cycle().take(9) {
+        record_with(&cluster, robot, "", &[json!({"type": "park", "zone": zone})]).await;
+    }
+    crate::investigation::wait_for_event_age(&cluster, "--robot planner --include-system", 6).await;
+    let start = Timestamp::now();
+    let follow = json!({"type": "follow", "zone": "yard", "citations": [order["token"]]});
+    record_with(&cluster, "forklift", "", &[follow]).await;
+    let tick = json!({"type": "tick", "zone": "dock", "payload": "x".repeat(400)});
+    for _ in 0..12 {
+        record_with(&cluster, "cart", "", &vec![tick.clone(); 10_000]).await;
+        record_with(&cluster, "forklift", "", &[json!({"type": "drive", "zone": "yard"})]).await;
+    }
+    record_with(&cluster, "forklift", "", &[json!({"type": "collision", "zone": "dock"})]).await;
+    let selection = format!("{} --zone dock", close_window(&cluster, start, &robots).await);
+    cluster.run(&format!("hold create claim {selection}")).await.assert_success();
+
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    let answer = run_query(&cluster, &format!("{selection} --type follow")).await;
+    assert_eq!(list_types(&answer["events"]), ["order*", "follow"]);
+}
