@@ -159,6 +159,17 @@ async fn reports_a_gap_when_a_spool_file_is_lost() {
 }
 
 #[tokio::test]
+async fn salvage_fails_without_the_newest_journal() {
+    let (cluster, _) = start_with_robot().await;
+    for event_type in ["first", "lost"] {
+        run_agent(&cluster, "cart", "--offline", &json!({"type": event_type}).to_string()).await.assert_success();
+    }
+    cluster.run("robot salvage cart").await.assert_success();
+    std::fs::remove_file(cluster.get_path("cart/spool/000000000002.journal")).unwrap();
+    cluster.run("robot salvage cart").await.assert_error(3, "the newest journal is missing");
+}
+
+#[tokio::test]
 async fn salvages_a_wreck_with_its_unsealed_tail() {
     let (cluster, start) = start_with_robot().await;
     set_option(&cluster, "seal_interval_ms", 3_600_000);

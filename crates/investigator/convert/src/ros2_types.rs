@@ -25,7 +25,7 @@ type Sections<'a> = HashMap<String, Vec<Member<'a>>>;
 /// The types of one file.
 #[derive(Default)]
 pub(crate) struct TypeRegistry {
-    /// By type name: its fields, or its whole IDL text.
+    /// By type name: its fields, or its IDL text.
     layouts: HashMap<String, Vec<u8>>,
 }
 
@@ -34,19 +34,38 @@ impl TypeRegistry {
     /// Returns `None` if it is invalid, or is IDL that differs from an earlier one.
     pub(crate) fn register_schema(&mut self, schema: SchemaDefinition) -> Option<SchemaDefinition> {
         if schema.encoding != "ros2msg" {
-            let known = self.layouts.entry(schema.name.clone()).or_insert_with(|| schema.data.to_vec());
-            return (*known == *schema.data).then_some(schema);
+            return self.register_idl(&schema).map(|()| schema);
         }
         let root = shorten_name(&schema.name).or_else(|| is_identifier(&schema.name).then(|| schema.name.clone()))?;
         let (sections, mut renamed) = (parse_sections(&root, str::from_utf8(&schema.data).ok()?)?, BTreeMap::new());
         self.register_type(&root, &sections, &mut renamed, 0)?;
-        if renamed.len() == sections.len() && renamed.iter().all(|(original, (name, _))| original == name) {
-            return Some(schema);
+        let (root_name, mut definition) = renamed.remove(&root)?;
+        let name = format!("{}{}", schema.name, &root_name[root.len()..]);
+        // Readers do not find a separator that ends with a carriage return.
+        if !schema.data.contains(&b'\r')
+            && renamed.len() + 1 == sections.len()
+            && renamed.iter().all(|(original, (name, _))| original == name)
+        {
+            return Some(SchemaDefinition { name, ..schema });
         }
-        let (name, mut definition) = renamed.remove(&root)?;
         renamed.values().for_each(|(name, members)| definition += &format!("{SEPARATOR}\nMSG: {name}\n{members}"));
-        let name = format!("{}{}", schema.name, &name[root.len()..]);
         Some(SchemaDefinition { name, encoding: schema.encoding, data: definition.into() })
+    }
+
+    /// Fails unless each file of `schema` defines the structure that it is named after, and no type has other text.
+    fn register_idl(&mut self, schema: &SchemaDefinition) -> Option<()> {
+        let mut files = HashMap::new();
+        for file in str::from_utf8(&schema.data).ok()?.split(SEPARATOR).filter(|file| !file.trim().is_empty()) {
+            let (name, text) = file.strip_prefix("\nIDL: ")?.split_once('\n')?;
+            let (name, text) = (shorten_name(name)?, text.trim());
+            let words = Vec::from_iter(text.split(|it| !is_identifier_character(it)).filter(|word| !word.is_empty()));
+            let has_structure = words.windows(2).any(|pair| pair == ["struct", name.rsplit('/').next().unwrap_or("")]);
+            if !has_structure || self.layouts.get(&name).is_some_and(|known| known != text.as_bytes()) {
+                return None;
+            }
+            files.insert(name, text.as_bytes().to_vec());
+        }
+        files.contains_key(&shorten_name(&schema.name)?).then(|| self.layouts.extend(files))
     }
 
     /// Returns the name of `original` in the file. `renamed` receives that name and the members, also of its dependencies.
@@ -115,7 +134,8 @@ fn parse_sections<'a>(root: &str, text: &'a str) -> Option<Sections<'a>> {
         let (name, value) = rest.split_at(rest.find(|it| !is_identifier_character(it)).unwrap_or(rest.len()));
         let has_valid_bounds =
             ["", "[]", "[<=]", "<=", "<=[]", "<=[<=]"].contains(&&*bounds.replace(|it: char| it.is_ascii_digit(), ""));
-        if !(has_valid_bounds && is_identifier(name) && names.insert(name)) {
+        let has_valid_value = value.is_empty() || value.starts_with(|it: char| it.is_whitespace() || "=#".contains(it));
+        if !(has_valid_bounds && has_valid_value && is_identifier(name) && names.insert(name)) {
             return None;
         }
         sections.get_mut(&section)?.push(Member { base_type, bounds, name, value: value.trim_start() });
@@ -144,10 +164,47 @@ mod tests {
     }
 
     #[test]
+    fn rejects_idl_that_is_invalid_or_redefines_a_type() {
+        let format_file = |name: &str, member: &str| {
+            format!(
+                "{SEPARATOR}\nIDL: a/msg/{name}\nmodule a {{ module msg {{ struct {name} {{ {member}; }}; }}; }};\n"
+            )
+        };
+        let nest = |name, member| format_file(name, "a::msg::Inner c") + &format_file("Inner", member);
+        let mut registry = TypeRegistry::default();
+        register_text(&mut registry, "int8 c").unwrap();
+        for (name, text, is_accepted) in [
+            ("B", format_file("B", "short c"), false),
+            ("C", nest("C", "short d"), true),
+            ("D", nest("D", "long d"), false),
+            ("D", nest("D", "short d"), true),
+            ("E", "a/msg/E".into(), false),
+        ] {
+            let (name, encoding) = (format!("a/msg/{name}"), "ros2idl".into());
+            let schema = SchemaDefinition { name, encoding, data: text.clone().into() };
+            assert_eq!(registry.register_schema(schema).is_some(), is_accepted, "{text}");
+        }
+    }
+
+    #[test]
+    fn writes_separators_without_carriage_returns() {
+        let text = format!("C c\r\n{SEPARATOR}\r\nMSG: a/C\r\nint8 d\r\n");
+        let expected = format!("a/C c \n{SEPARATOR}\nMSG: a/C\nint8 d \n");
+        assert_eq!(register_text(&mut TypeRegistry::default(), &text), Some(("a/msg/B".into(), expected)));
+    }
+
+    #[test]
     fn rejects_invalid_definitions() {
-        for text in
-            ["a/msg/B", "int8[ a", "int8 a\nint8 a", "int8 1a", "B recursive", "in-t a", "{\"type\": \"object\"}"]
-        {
+        for text in [
+            "a/msg/B",
+            "int8[ a",
+            "int8 a\nint8 a",
+            "int8 1a",
+            "B recursive",
+            "in-t a",
+            "int8 a;",
+            "{\"type\": \"object\"}",
+        ] {
             assert_eq!(register_text(&mut TypeRegistry::default(), text), None, "{text}");
         }
     }

@@ -26,6 +26,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// An event's age is not sent below this.
 const MIN_STATED_AGE: Duration = Duration::from_millis(10);
+/// With this many unanswered requests or bytes, the socket can be full after the next request. That then states
+/// its age, however low, so that the agent declares a loss if this process ends with further requests in its buffer.
+const CONGESTED_REQUEST_COUNT: usize = 32;
+const CONGESTED_BYTES: usize = 32 << 10;
 /// The blank bytes after a request's opening brace, which `"age_ms":N,` replaces when it is sent.
 const AGE_FIELD_BYTES: usize = 32;
 /// How long a call in a burst polls for its response before it sleeps.
@@ -34,19 +38,25 @@ const RESPONSE_POLL_DURATION: Duration = Duration::from_micros(50);
 struct Request {
     id: u64,
     line: Vec<u8>,
+    /// The length of `line`, which is freed once it is written.
+    length: usize,
     /// The events that are lost if the agent never executes this request.
     event_count: u64,
     /// When the first of them happened, or `None` for a command that reports no event.
     event_time: Option<Instant>,
-    /// The age of `event_time` from which the line states it.
-    min_stated_age: Duration,
+    is_drop_report: bool,
 }
 
 impl Request {
     /// Makes the line state how long ago `event_time` is now.
-    fn update_age(&mut self) {
-        if let Some(age) = self.event_time.map(|time| time.elapsed()).filter(|age| *age >= self.min_stated_age) {
-            let field = format!(r#""age_ms":{},"#, age.as_millis().clamp(1, u64::MAX.into()));
+    fn update_age(&mut self, is_congested: bool) {
+        let is_stated = |age: &Duration| self.is_drop_report || is_congested || *age >= MIN_STATED_AGE;
+        if let Some(age) = self.event_time.map(|time| time.elapsed()).filter(is_stated) {
+            let field = match age.as_millis() {
+                0 if !self.is_drop_report => r#""age_ms":0.001,"#.into(),
+                age_ms => format!(r#""age_ms":{},"#, age_ms.clamp(1, u64::MAX.into())),
+            };
+            self.line[1..AGE_FIELD_BYTES].fill(b' ');
             self.line[1..][..field.len()].copy_from_slice(field.as_bytes());
         }
     }
@@ -228,13 +238,13 @@ impl Connection {
             return Err(AgentError::SendBufferFull { limit_bytes: SEND_BUFFER_BYTES });
         }
         self.enqueue_drop_report();
-        Ok(self.push_request(request, event_count, event_time, MIN_STATED_AGE))
+        Ok(self.push_request(request, event_count, event_time, false))
     }
 
     fn enqueue_drop_report(&mut self) {
         if let Some((event_count, event_time)) = self.dropped_events.take() {
             let command = Command::ReportDroppedEvents { event_count, age_ms: 0 };
-            self.push_request(&command, event_count, Some(event_time), Duration::ZERO);
+            self.push_request(&command, event_count, Some(event_time), true);
         }
     }
 
@@ -243,7 +253,7 @@ impl Connection {
         request: &impl Serialize,
         event_count: u64,
         event_time: Option<Instant>,
-        min_stated_age: Duration,
+        is_drop_report: bool,
     ) -> u64 {
         let mut line = Vec::with_capacity(1024);
         line.resize(AGE_FIELD_BYTES, b' ');
@@ -251,7 +261,8 @@ impl Connection {
         line.swap(0, AGE_FIELD_BYTES);
         self.unsent_bytes += line.len();
         self.next_request_id += 1;
-        self.unsent.push_back(Request { id: self.next_request_id, line, event_count, event_time, min_stated_age });
+        let (id, length) = (self.next_request_id, line.len());
+        self.unsent.push_back(Request { id, line, length, event_count, event_time, is_drop_report });
         self.next_request_id
     }
 
@@ -275,7 +286,7 @@ impl Connection {
         if self.stream.is_none() {
             self.stream = connect_stream(&self.path).ok();
             for name in self.stream.as_ref().map(|_| self.inputs.clone()).unwrap_or_default() {
-                self.push_request(&Command::OpenInput { name }, 0, None, Duration::ZERO);
+                self.push_request(&Command::OpenInput { name }, 0, None, false);
                 // It goes first, so that the agent knows the input if this process ends before its buffer is sent.
                 self.unsent.rotate_right(1);
             }
@@ -304,7 +315,9 @@ impl Connection {
         };
         while let Some(request) = self.unsent.front_mut() {
             if self.written_bytes == 0 {
-                request.update_age();
+                let is_congested = self.unanswered.len() >= CONGESTED_REQUEST_COUNT
+                    || self.unanswered.iter().map(|it| it.length).sum::<usize>() + request.length >= CONGESTED_BYTES;
+                request.update_age(is_congested);
             }
             // A C host process may not ignore SIGPIPE.
             match net::send(stream, &request.line[self.written_bytes..], SendFlags::NOSIGNAL) {

@@ -32,6 +32,9 @@ pub(crate) struct EventRequest<'a> {
     urgent: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     retained: bool,
+    /// The invalid fields that the client left out. Every release of the agent counts this as an omission.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub omitted: String,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -58,6 +61,7 @@ impl<'a> From<&Event<'a>> for EventRequest<'a> {
             urgent: event.urgent,
             retained: event.retained,
             observed: event.observed,
+            omitted: String::new(),
         }
     }
 }

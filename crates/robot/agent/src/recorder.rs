@@ -73,11 +73,9 @@ impl Recorder {
         };
         let report_loss = || client.report_dropped_events(1, event.age);
         let event = event.omit_invalid_fields(omissions).or_else(|error| report_loss().and(Err(error.into())))?;
-        let response = client.send_event(&EventRequest::from(&event), event.age)?;
-        if !omissions.is_empty() {
-            report_loss()?;
-        }
-        match response {
+        let mut request = EventRequest::from(&event);
+        request.omitted = omissions.to_string();
+        match client.send_event(&request, event.age)? {
             None => Ok(None),
             Some(Response::Receipt { token, .. }) => match token.parse::<Citation>() {
                 Ok(citation) => Ok(Some(citation.token)),

@@ -55,6 +55,10 @@ impl ParsedRequest {
             let field = if request.observed { "subjects" } else { "observed" };
             request.omissions.add(field, "it may be in the unreadable part of the line");
         }
+        if result.as_ref().is_err_and(|error| error.is_eof() || text.contains("zone")) {
+            // The unreadable part can name another zone.
+            request.zone.get_or_insert_default();
+        }
         match result {
             Err(_) if line.contains(&0) => request.omissions.add("line", "UTF-16 is not supported; use UTF-8"),
             result => drop(request.omissions.check("line", result)),
@@ -91,6 +95,7 @@ impl ParsedRequest {
             "retained" => self.retained = serde_json::from_str(json)?,
             "observed" => self.observed = serde_json::from_str(json)?,
             "age_ms" => self.age = Duration::try_from_secs_f64(serde_json::from_str::<f64>(json)? / 1000.0)?,
+            "omitted" => Err(serde_json::from_str::<String>(json)?)?,
             "sign_token" => self.sign_token = serde_json::from_str(json)?,
             _ => {
                 self.has_command |= name == "command";

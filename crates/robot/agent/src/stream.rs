@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileTypeExt;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -40,11 +41,17 @@ impl StreamMonitor {
         Ok(monitor)
     }
 
-    /// Adds a stream that had no input at the monotonic time `empty_time`.
-    pub fn add_stream(&self, descriptor: OwnedFd, empty_time: u64) -> io::Result<Arc<InputStream>> {
+    /// Adds a stream that had no input at the monotonic time `empty_time`. A pipe can be older than its reader,
+    /// so its input can date from its last access, which for an anonymous one can be its creation.
+    pub fn add_stream(&self, descriptor: OwnedFd, mut empty_time: u64) -> io::Result<Arc<InputStream>> {
         let file = File::from(descriptor);
+        let metadata = file.metadata()?;
+        if metadata.file_type().is_fifo() {
+            let age = metadata.accessed()?.elapsed().unwrap_or_default();
+            empty_time = Duration::from_nanos(empty_time).saturating_sub(age).as_nanos() as u64;
+        }
         let log = Mutex::new(ArrivalLog { sample_time: empty_time, ..ArrivalLog::default() });
-        let stream = Arc::new(InputStream { is_regular_file: file.metadata()?.is_file(), file, log });
+        let stream = Arc::new(InputStream { is_regular_file: metadata.is_file(), file, log });
         stream.take_sample(&mut stream.log.lock());
         let mut streams = self.streams.lock();
         streams.retain(|stream| stream.strong_count() > 0);

@@ -1,6 +1,6 @@
 //! Appends entries to a chain and decides where it is sealed. No I/O, signing or compression.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -8,8 +8,8 @@ use bytes::Bytes;
 use cbb_format::limits::{MAX_NAME_BYTES, MAX_SEGMENT_SEALS};
 use cbb_format::system::{Anchor, Genesis, SystemEvent};
 use cbb_format::{
-    BoundingBox, ChainId, ChainRange, Compression, Entry, Hash, Header, Name, SALT_RUN_LENGTH, SaltSeed, SealBody,
-    SegmentBuilder, SequenceRange, SigningKey, Token,
+    BoundingBox, ChainId, ChainRange, ChannelSchema, Compression, Entry, Hash, Header, Name, SALT_RUN_LENGTH, SaltSeed,
+    SealBody, SegmentBuilder, SequenceRange, SigningKey, Token,
 };
 use cbb_platform::{Clock, Platform};
 
@@ -30,6 +30,8 @@ const MAX_UNUSED_BUILDER_BYTES: usize = 64 << 10;
 
 /// The number of observed vehicles whose zones are remembered.
 const MAX_VEHICLE_COUNT: usize = 16_384;
+/// The number of refused schema entries that are remembered.
+const MAX_REFUSED_SCHEMA_COUNT: usize = 1024;
 
 /// Entries up to a seal, ready to be signed and compressed.
 pub(crate) struct ClosedSegment {
@@ -118,8 +120,12 @@ pub(crate) struct ChainWriter {
     /// An earlier boot with this boot's monotonic clock, which the next anchor will name.
     unstated_first_boot: Option<u32>,
     input_queue: Option<Arc<dyn InputQueue>>,
-    /// The monotonic time at which this boot began.
-    start_time: u64,
+    /// Input that this boot reads arrived after this monotonic time.
+    input_start_time: u64,
+    /// The monotonic time of the previous boot's last entry.
+    previous_boot_end_time: u64,
+    /// The types of the schema entries that were refused since the last entry.
+    refused_schema_types: BTreeSet<String>,
     /// The monotonic time of the entries that are being appended, if it is not the present.
     entry_time: Option<u64>,
     /// The monotonic times that the latest adjacent overflow entries make incomplete.
@@ -162,7 +168,9 @@ impl ChainWriter {
             inherited_anchor: None,
             unstated_first_boot: None,
             input_queue: None,
-            start_time: platform.clock.get_monotonic_time(),
+            input_start_time: platform.clock.get_monotonic_time(),
+            previous_boot_end_time: 0,
+            refused_schema_types: BTreeSet::new(),
             entry_time: None,
             declared_times: None,
             vehicle_zones: BTreeMap::new(),
@@ -201,8 +209,9 @@ impl ChainWriter {
         writer.time_bounds = TimeBounds::new(last_hlc, start_time);
         // A skipped number makes the span of that boot an unclean restart.
         writer.boot = writer.head.boot + 1 + u32::from(state.has_unwritten_boot);
-        writer.pending_zone = state.is_zone_observed.then(Name::default);
-        (writer.start_time, writer.entry_time) = (start_time, Some(start_time));
+        writer.pending_zone = (state.is_zone_observed || state.has_unwritten_boot).then(Name::default);
+        writer.previous_boot_end_time = writer.head.monotonic_time;
+        (writer.input_start_time, writer.entry_time) = (start_time, Some(start_time));
         writer.boot_sequence = writer.next_sequence;
         writer.append_system_event(&SystemEvent::Boot { last_sealed_sequence });
         writer.entry_time = None;
@@ -221,7 +230,7 @@ impl ChainWriter {
         let now = self.clock.get_monotonic_time();
         let age_ns = event.age.as_nanos().try_into().unwrap_or(u64::MAX);
         let arrival_times =
-            arrival.map_or([now; 2], |it| [it.earliest, it.latest].map(|time| time.max(self.start_time)));
+            arrival.map_or([now; 2], |it| [it.earliest, it.latest].map(|time| time.max(self.input_start_time)));
         let [earliest, latest] = arrival_times.map(|time| time.min(now).saturating_sub(age_ns));
         // The uncertainty of an arrival that was seen in time needs no `cbb.loss` entry.
         let loss_age_ns = now - if is_late(earliest, latest) { earliest } else { latest };
@@ -285,7 +294,7 @@ impl ChainWriter {
     /// Declares the span that the chain covers although some of its input is still unread.
     pub fn check_unread_input(&mut self) {
         if let Some(time) = self.input_queue.as_ref().and_then(|queue| queue.find_oldest_unread_time())
-            && let time = time.max(self.start_time)
+            && let time = time.max(self.input_start_time)
             && is_late(time, self.head.monotonic_time)
             && !self.is_declared(time, self.head.monotonic_time)
         {
@@ -293,10 +302,15 @@ impl ChainWriter {
         }
     }
 
-    /// Whether a loss that began before the head has no entry yet. After a crash, only the span from
-    /// the head on would be incomplete.
+    /// Whether a loss that began before the head, or that changed the zone, has no entry yet. After a crash,
+    /// only the span from the head on would be incomplete, and the head's zone would stay in force.
     pub fn has_unrecorded_loss(&self) -> bool {
-        !self.is_shut_down && self.refusals.is_some_and(|it| it.first_monotonic_time < self.head.monotonic_time)
+        let head_time = self.head.monotonic_time;
+        let is_undeclared = |time| time < head_time && !self.is_declared(time, head_time);
+        let is_zone_outdated =
+            || !self.head.zone.is_empty() && self.pending_zone.as_ref().is_some_and(|zone| *zone != self.head.zone);
+        !self.is_shut_down
+            && self.refusals.is_some_and(|it| is_undeclared(it.first_monotonic_time) || is_zone_outdated())
     }
 
     /// Records such a loss without waiting for the next event. It may use a part of the reserve that events cannot.
@@ -304,7 +318,10 @@ impl ChainWriter {
         if self.has_unrecorded_loss() {
             let used_bytes = spool_bytes.saturating_sub(self.get_reserve_bytes() / 8);
             self.check_space(0, true, used_bytes)?;
+            // Without a zone, further refused changes need no entry, and leave the reserve to urgent events.
+            let refused_zone = self.pending_zone.as_mut().map(std::mem::take);
             self.append_deferred_entries();
+            self.pending_zone = refused_zone;
         }
         Ok(())
     }
@@ -350,6 +367,8 @@ impl ChainWriter {
     /// gets none of its own in time.
     pub fn inherit_clock(&mut self, clock: &ClockFile) {
         self.unstated_first_boot = Some(clock.first_boot).filter(|&first_boot| first_boot < self.boot);
+        // A pipe can outlive a boot, but not the monotonic clock.
+        self.input_start_time = self.unstated_first_boot.map_or(0, |_| self.previous_boot_end_time);
         self.inherited_anchor =
             clock.anchor.map(|anchor| (anchor, self.head.monotonic_time + INHERITED_ANCHOR_DELAY_NS));
     }
@@ -412,6 +431,12 @@ impl ChainWriter {
             self.update_vehicle_zone(vehicle, zone);
         } else if let Some(zone) = zone {
             self.pending_zone = Some(zone.into());
+        }
+        if event.event_type.starts_with(ChannelSchema::TYPE_PREFIX)
+            && self.refused_schema_types.len() < MAX_REFUSED_SCHEMA_COUNT
+            && (Event { event_type: event.event_type, retained: event.retained, ..Event::default() }).validate().is_ok()
+        {
+            self.refused_schema_types.insert(event.event_type.into());
         }
         self.add_refusals(1, age_ns);
     }
@@ -502,6 +527,10 @@ impl ChainWriter {
                 first_monotonic_time,
                 last_monotonic_time,
             });
+            // An empty schema entry keeps exports from using the definition that a refused one replaced.
+            for event_type in &std::mem::take(&mut self.refused_schema_types) {
+                self.append_event(&Event { event_type, retained: true, ..Event::default() });
+            }
             self.declared_times = Some(adjacent_times.map_or(start, |times| *times.start())..=self.head.monotonic_time);
         }
         let is_due = |(_, due_time): &mut (Anchor, u64)| self.is_shut_down || self.head.monotonic_time >= *due_time;

@@ -127,7 +127,8 @@ impl<'a> Event<'a> {
         };
         if is_vehicle_unknown && (event.zone.is_some() || event.pose.is_some()) {
             omissions.add("zone and pose", "the machine that they locate is unknown");
-            (event.zone, event.pose) = (None, None);
+            // The robot itself can have left its zone.
+            (event.zone, event.pose) = (event.zone.filter(|_| omissions.lacks_observed_flag).map(|_| ""), None);
         }
         Ok(event)
     }

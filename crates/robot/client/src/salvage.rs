@@ -73,6 +73,11 @@ impl SalvagedSpool {
         segments
     }
 
+    /// Whether the newest journal is missing or ends in a bad sector, so that an unknown number of entries is lost.
+    pub fn is_end_lost(&self) -> bool {
+        self.contents.is_end_lost()
+    }
+
     /// Returns the entries after the last seal, as a segment without a seal.
     pub fn get_unsealed_tail(&self) -> Option<SalvagedSegment> {
         let tail = self.contents.chain_state.as_ref()?.tail.as_ref()?;

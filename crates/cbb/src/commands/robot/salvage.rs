@@ -115,5 +115,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         uploader.saved_count - sealed_count,
         uploader.lost_count
     );
-    Ok(if uploader.lost_count == 0 { ExitStatus::Success } else { ExitStatus::Incomplete })
+    if spool.is_end_lost() {
+        eprintln!("error: the newest journal is missing or unreadable, so an unknown number of later entries is lost");
+    }
+    Ok(if uploader.lost_count == 0 && !spool.is_end_lost() { ExitStatus::Success } else { ExitStatus::Incomplete })
 }

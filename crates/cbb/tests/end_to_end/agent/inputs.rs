@@ -100,6 +100,62 @@ async fn names_the_span_of_an_event_that_waited_for_a_short_restart() {
 }
 
 #[tokio::test]
+async fn names_the_span_of_a_line_that_waited_in_a_pipe_for_a_restart() {
+    let cluster = start_cluster_with_cart().await;
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let earlier_time = Timestamp::now();
+    run_agent(&cluster, "cart", "", "").await.assert_success();
+    writer.write_all(b"{\"type\": \"stop\"}\n").unwrap();
+    let time = Timestamp::now();
+    drop(writer);
+    tokio::time::sleep(2 * MAX_EVENT_DELAY).await;
+    let mut command = cluster.build_command("agent --stdio --robot-dir cart".split(' '));
+    assert!(command.stdin(reader).output().await.unwrap().status.success());
+    assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
+    assert_eq!(list_reasons_at(&cluster, earlier_time, "").await, BTreeSet::new());
+}
+
+#[tokio::test]
+async fn clears_the_zone_only_if_the_lost_part_of_an_event_can_name_one() {
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    let agent = start_socket_agent(&cluster).await;
+    let recorder = connect_recorder(&cluster);
+    let event = Event { event_type: "scan", zone: Some("dock"), ..Event::default() };
+    recorder.record(&Event { source: Some(&"s".repeat(300)), ..event }).unwrap();
+    recorder.record(&Event { zone: None, ..event }).unwrap();
+    let status = recorder.execute_command(Command::Flush {}, TIMEOUT).unwrap();
+    assert_eq!(status.refused_event_count, 1);
+    stop_socket_agent(agent).await;
+    let lines = [
+        r#"{"type": "scan", "payload": "a"b"}"#,
+        r#"{"type": "scan", "payload": "a"b", "zone": "gate"}"#,
+        r#"{"type": "scan", "zone": "gate", "payload": "a"#,
+        r#"{"type": "scan", "payload": "a"#,
+    ];
+    run_agent(&cluster, "cart", "", &lines.join("\n")).await;
+    let answer = run_query(&cluster, &select_since(start)).await;
+    let zones = Vec::from_iter(list_events(&answer).iter().map(|event| event["zone"].as_str().unwrap_or_default()));
+    assert_eq!(zones, ["dock", "dock", "dock", "", "gate", ""]);
+}
+
+#[tokio::test]
+async fn client_states_an_age_before_its_socket_is_full() {
+    let workspace = crate::harness::Workspace::new();
+    let listener = std::os::unix::net::UnixListener::bind(workspace.get_path("agent.sock")).unwrap();
+    for payload_bytes in [0, 20_000] {
+        let recorder = Recorder::connect(&workspace.get_path("agent.sock"), None, Duration::ZERO).unwrap();
+        let event = Event { event_type: "scan", payload: &vec![0; payload_bytes], ..Event::default() };
+        (0..500).for_each(|_| _ = recorder.record(&event).unwrap());
+        let (stream, _) = listener.accept().unwrap();
+        drop(recorder);
+        // An age on the last line makes the agent declare the buffer of a client that is killed.
+        let last_line = BufReader::new(stream).lines().last().unwrap().unwrap();
+        assert!(last_line.contains("age_ms"), "payload_bytes={payload_bytes}");
+        listener.accept().unwrap();
+    }
+}
+
+#[tokio::test]
 async fn serves_its_socket_while_a_shutdown_waits_for_the_cluster() {
     let cluster = start_cluster_with_cart().await;
     let mut agent = start_socket_agent(&cluster).await;

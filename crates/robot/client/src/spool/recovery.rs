@@ -206,11 +206,18 @@ impl SpoolContents {
         Ok(())
     }
 
+    /// Whether segments that followed the last readable one can be lost.
+    pub fn is_end_lost(&self) -> bool {
+        self.is_end_unreadable || self.is_head_lost
+    }
+
     /// Makes the files durably equal to what [`SpoolContents::read`] returned. The previous process
     /// may have died before a sync, or seen one fail, and its writes may exist only in the page cache.
     pub fn repair(&mut self, directory: &SpoolDirectory) -> Result<(), ClientError> {
         directory.file_system.create_directories(&directory.path).map_err(ClientError::from_io(&directory.path))?;
-        self.chain_state.take_if(|_| self.is_end_unreadable || self.is_head_lost);
+        if self.is_end_lost() {
+            self.chain_state = None;
+        }
         for (name, frame) in &self.unconfirmed_frames {
             directory.access_file(name, |file_system, path| {
                 let file = file_system.open(path, OpenMode::Write)?;

@@ -52,6 +52,50 @@ async fn refuses_events_when_full_and_declares_them_in_the_next_entry() {
     assert_eq!(entries.iter().filter(|entry| entry.event_type == "cbb.overflow").count(), 2);
 }
 
+/// Returns a robot in the zone `aisle` whose spool refuses `event`.
+async fn start_with_full_spool(cluster: &FakeCluster, event: &Event<'_>) -> (TestRobot, Robot) {
+    let options = RobotOptions { spool_limit_bytes: 256 << 10, ..RobotOptions::default() };
+    let machine = TestRobot::enroll_with(cluster, 1, options);
+    let robot = machine.start_paused();
+    // Writing frees the difference between the estimated and the stored size.
+    for _ in 0..3 {
+        record_until_refused(&robot, &Event { zone: Some("aisle"), ..*event }).await;
+        sleep(SECOND).await;
+    }
+    (machine, robot)
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_events_leave_the_reserve_to_urgent_ones() {
+    let (cluster, payload) = (FakeCluster::start().await, generate_payload(1, 2000));
+    let event = create_event(&payload);
+    let (_machine, robot) = start_with_full_spool(&cluster, &event).await;
+    robot.record(&Event { urgent: true, ..event }).unwrap();
+    for index in 0..3000 {
+        let zone = Some(["dock", "gate"][index % 2]);
+        let _ = robot.record(&Event { age: Duration::from_millis(30), zone, ..event });
+        sleep(EVENT_INTERVAL).await;
+    }
+    assert!(robot.get_status().refused_event_count > 2900);
+    robot.record(&Event { urgent: true, ..event }).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_no_zone_or_schema_that_a_refused_event_replaced_through_a_power_cut() {
+    let (cluster, payload) = (FakeCluster::start().await, generate_payload(1, 2000));
+    let event = create_event(&payload);
+    let (mut machine, robot) = start_with_full_spool(&cluster, &event).await;
+    robot.record(&Event { event_type: "cbb.schema:/status", retained: true, ..event }).unwrap_err();
+    robot.record(&Event { zone: Some("dock"), ..event }).unwrap_err();
+    sleep(SECOND).await;
+    machine.cut_power(1);
+    drop(robot);
+    machine.drain().await;
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    assert_eq!(entries.last().unwrap().zone, "");
+    assert_eq!(entries.iter().filter(|entry| entry.event_type == "cbb.schema:/status").count(), 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn releases_no_seal_and_bounds_its_memory_while_the_flash_fails() {
     let cluster = FakeCluster::start().await;
