@@ -256,3 +256,47 @@ async fn findings_and_audit_entries_belong_to_the_site_of_their_time() {
         }
     }
 }
+
+#[tokio::test]
+async fn reading_a_cited_event_is_audited_at_its_site() {
+    let (cluster, start) = (TestCluster::start().await, Timestamp::now());
+    cluster.run("site create depot").await.assert_success();
+    for (robot, site) in [("cart", "plant"), ("gate", "plant"), ("lift", "depot")] {
+        cluster.run(&format!("robot enroll {robot} --site {site} --robot-dir {robot}")).await.assert_success();
+    }
+    let order = record_event(&cluster, "lift", json!({"type": "order", "payload": "secret"})).await;
+    record_event(&cluster, "cart", json!({"type": "reply", "citations": [order["token"]]})).await;
+    record_event(&cluster, "gate", json!({"type": "open"})).await;
+    cluster.run("token create local --role investigator --site plant --output local.toml").await.assert_success();
+    cluster.run("token create bob --role auditor --site depot --output bob.toml").await.assert_success();
+    let list_entries =
+        async || cluster.run("audit --format json --config bob.toml").await.parse_json()["entries"].take();
+    let mut expected_count = list_entries().await.as_array().unwrap().len();
+    let mut check_audit = async |description: &str, expected_action: Option<&str>| {
+        let entries = list_entries().await.as_array().unwrap().clone();
+        assert_eq!(entries.len() > expected_count, expected_action.is_some(), "{description}");
+        for entry in &entries[std::mem::replace(&mut expected_count, entries.len())..] {
+            assert_eq!(
+                (entry["action"].as_str(), &entry["details"]),
+                (expected_action, &json!({"context_robots": ["lift"]}))
+            );
+        }
+    };
+
+    let selection = crate::robot_session::select_since(start);
+    for (command, expected_action) in [
+        ("query", Some("query")),
+        ("export --output bundle", Some("export")),
+        ("query --robot gate", None),
+        ("query --config local.toml", None),
+    ] {
+        cluster.run(&format!("{command} {selection}")).await.assert_success();
+        check_audit(command, expected_action).await;
+    }
+    let body = json!({"selection": {"site": "plant", "from": start.to_string(), "to": Timestamp::now().to_string()}});
+    for (route, action) in [("query", "query"), ("timeline", "query"), ("export", "export"), ("report", "export")] {
+        let request = cbb_api::Request::post(format!("/v1/{route}"), &body);
+        cluster.nodes.client().fetch_bytes(&request).await.unwrap();
+        check_audit(route, Some(action)).await;
+    }
+}

@@ -14,7 +14,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::compression::compress_text;
-use crate::query::{describe_bundle, describe_result, gather_export, render_result, resolve_selection};
+use crate::query::{
+    audit_other_sites, describe_bundle, describe_result, gather_export, render_result, resolve_selection,
+};
 use crate::{AppState, HttpError, Json, Principal, Query};
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
@@ -71,6 +73,7 @@ async fn plan_query(
     let queries = &principal.open_queries(&state);
     let run = async { Ok(queries.run_client_query(selection, request.format.is_some()).await?) };
     let ((), (result, is_for_client)) = tokio::try_join!(audit, run)?;
+    audit_other_sites(&state, &principal, "query", result.get_answer()).await?;
     if let Some(format) = request.format.filter(|_| !is_for_client) {
         return Ok(compress_text(state.node.platform.clone(), &headers, format, render_result(result, format, true)));
     }

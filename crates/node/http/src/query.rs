@@ -17,7 +17,7 @@ use cbb_api::query::{
     SelectionRequest, UNKNOWN_TYPE_HEADER,
 };
 use cbb_api::window::WindowError;
-use cbb_evidence::{Answer, AnswerSummary, Circle, Redaction, Selection};
+use cbb_evidence::{Answer, AnswerSummary, Circle, DecodedRobot, Redaction, Selection};
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::system::is_system_type;
 use cbb_query::{BundleSources, PartIssuer, QueryError, QueryResult};
@@ -28,6 +28,7 @@ use utoipa_axum::routes;
 use crate::compression::compress_text;
 use crate::lookup::find_site;
 use crate::query_encoding::{describe_encoding, encode_answer};
+use crate::state::split_by_site;
 use crate::{AppState, HttpError, Json, Principal};
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
@@ -121,6 +122,31 @@ pub(crate) async fn resolve_selection(
     convert_selection(request, &site.time_zone).map_err(HttpError::invalid_input)
 }
 
+/// Audits `action` at each site other than the selected one of which `answer` discloses events, such as cited ones.
+/// That site's auditor learns only its own robots' names.
+pub(crate) async fn audit_other_sites(
+    state: &AppState,
+    principal: &Principal,
+    action: &str,
+    answer: &Answer,
+) -> Result<(), HttpError> {
+    let is_other = |site: &&str| *site != answer.get_header().selection.site && principal.can_access_site(site);
+    let has_other_site =
+        |robot: &DecodedRobot| robot.get_record().iter_site_intervals().any(|(site, _)| is_other(&site));
+    if !answer.get_robots().iter().any(has_other_site) {
+        return Ok(());
+    }
+    let mut robots = BTreeSet::new();
+    for event in answer.events() {
+        robots.extend(
+            event.robot_record().iter_sites(event.interval()).filter(is_other).map(|site| (site, event.robot())),
+        );
+    }
+    let robots = robots.into_iter().map(|(site, robot)| ([site.to_owned()].into(), robot));
+    let acts = split_by_site(robots, |robots| serde_json::json!({ "context_robots": robots }));
+    state.record_acts(principal, action, acts).await
+}
+
 /// Streams the events of a selection in causal order, after its coverage and findings.
 ///
 /// A body that fails midway is aborted, so a complete response is a complete result.
@@ -135,6 +161,7 @@ async fn run_query(
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let queries = principal.open_queries(&state);
     let ((), result) = tokio::try_join!(audit, async { Ok(queries.list_events(selection).await?) })?;
+    audit_other_sites(&state, &principal, "query", result.get_answer()).await?;
     let response = render_result(result, request.format, request.summary_line);
     Ok(compress_text(state.node.platform.clone(), &headers, request.format, response))
 }
@@ -187,6 +214,7 @@ pub(crate) async fn gather_export(
         crate::lookup::find_robot(&control_state, name)?;
     }
     check_redacted_types(result.get_answer(), &request.redacted_types)?;
+    audit_other_sites(state, principal, "export", result.get_answer()).await?;
     Ok((result, log, issuer))
 }
 

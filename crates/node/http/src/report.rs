@@ -81,6 +81,7 @@ pub fn respond_with_report(report: &IncidentReport<'_>) -> Result<Response, Http
 async fn export_and_verify<T: Send + 'static>(
     state: &AppState,
     principal: Principal,
+    action: &str,
     selection: Selection,
     finish: impl FnOnce(&[u8], Result<VerifiedBundle, VerifyError>) -> T + Send + 'static,
 ) -> Result<T, HttpError> {
@@ -89,6 +90,7 @@ async fn export_and_verify<T: Send + 'static>(
     let (queries, scope) = (principal.open_queries(state), principal.get_scope());
     let issuer = queries.create_part_issuer(&principal.name, Default::default());
     let (result, log) = queries.run_export(selection, None, &node.transparency).await?;
+    crate::query::audit_other_sites(state, &principal, action, result.get_answer()).await?;
     let append = |mut file: SpillVec<u8>, chunk: Bytes| std::future::ready(file.write_all(&chunk).map(|()| file));
     let file = result.into_bundle(&issuer, log).try_fold(SpillVec::new(), append).await;
     let bytes = Bytes::from(file.map_err(HttpError::unavailable)?);
@@ -116,7 +118,7 @@ async fn verify_selection(
         Ok(bundle) => describe_verification(&bundle),
         Err(error) => Verification { error: Some(error.to_string()), ..Verification::default() },
     };
-    export_and_verify(&state, principal, selection, describe).await.map(Json)
+    export_and_verify(&state, principal, "verify", selection, describe).await.map(Json)
 }
 
 /// Returns a ZIP archive of `report.html` and `incident.cbb`, the bundle whose hash the report states.
@@ -145,5 +147,5 @@ async fn export_report(
         let map = geojson.map(|text| serde_json::from_str(&text)).transpose().map_err(HttpError::internal)?;
         respond_with_report(&convert_report(&request.contents, &bundle, "incident.cbb", bytes, map.as_ref())?)
     };
-    export_and_verify(&state, principal, selection, respond).await?
+    export_and_verify(&state, principal, "export", selection, respond).await?
 }

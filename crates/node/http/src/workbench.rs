@@ -60,6 +60,7 @@ async fn get_timeline(
     Json(request): Json<SelectionBody>,
 ) -> Result<Response, HttpError> {
     let result = run_audited_query(&state, &principal, "query", &request).await?;
+    crate::query::audit_other_sites(&state, &principal, "query", result.get_answer()).await?;
     let body = Body::from_stream(result.into_body(|platform, answer| stream_timeline(platform, answer, byte_delta)));
     let response = ([(CONTENT_TYPE, "application/octet-stream")], body).into_response();
     Ok(compress_response(state.node.platform.clone(), &headers, response))
