@@ -68,6 +68,26 @@ async fn enrollment_token_adds_no_chain_to_a_registered_key() {
 }
 
 #[tokio::test]
+async fn enrollment_with_a_proof_of_the_key_repeats_only_with_that_proof() {
+    let cluster = TestCluster::start().await;
+    let invitation = cluster.run("robot invite cart --site plant").await.assert_success().stdout;
+    std::fs::write(cluster.get_path("cart.token"), &invitation).unwrap();
+    let token = ClientConfig::from_invitation(&invitation).unwrap().token.unwrap();
+    let enrolment = "robot enroll --token-file cart.token --robot-dir cart";
+    cluster.run(enrolment).await.assert_success();
+    let (platform, path) = (cbb_platform::Platform::system(), cluster.get_path("cart"));
+    let fleet = cbb_client::RobotDirectory::new(&platform, &path).read_config().unwrap().fleet;
+    let cbb_client::Enrollment { public_key, chain, .. } =
+        cbb_client::Enrollment::prepare(&platform, &path, fleet, "cart").unwrap();
+    let keys = cbb_api::robots::RobotKeys { public_key, chain };
+    let other_signature = SigningKey::from_seed([1; 32]).sign(&keys.build_enrollment_message());
+    for path in ["/v1/enrollment".into(), format!("/v1/enrollment?signature={other_signature}")] {
+        assert_eq!(post_json(&cluster, &path, token.expose_text(), json!(keys)).await.0, 409, "{path}");
+    }
+    cluster.run(enrolment).await.assert_success();
+}
+
+#[tokio::test]
 async fn refusals_of_a_wrong_kind_of_token_and_of_a_hidden_finding_are_audited() {
     let cluster = TestCluster::start().await;
     cluster.run("site create depot").await.assert_success();

@@ -6,8 +6,8 @@ use axum::extract::State;
 use cbb_api::ErrorCode;
 use cbb_api::access::{Permission, RobotPlacement};
 use cbb_api::robots::{
-    ENROLLMENT_PATH, EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, MAX_ROBOTS_PER_REQUEST, NewRobot,
-    RobotKeys,
+    ENROLLMENT_PATH, EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, EnrollmentProof,
+    MAX_ROBOTS_PER_REQUEST, NewRobot, RobotKeys,
 };
 use cbb_control_state::{AccessCommand, Command, CommandError, ControlState, DEFAULT_ROBOT_LOAD, Enrollment, Grant};
 use cbb_format::PublicKey;
@@ -18,7 +18,7 @@ use utoipa_axum::routes;
 use crate::authentication::OneUseToken;
 use crate::lookup::{find_robot, find_site, get_site_name};
 use crate::state::split_by_site;
-use crate::{AppState, HttpError, Json, Principal};
+use crate::{AppState, HttpError, Json, Principal, Query};
 
 /// Robots per command, which bounds the size of a Raft entry.
 const ROBOTS_PER_COMMAND: usize = 500;
@@ -159,27 +159,40 @@ async fn get_enrollment_offer(
     Ok(Json(EnrollmentOffer { fleet: state.node.control.get_state().fleet.id, robot, replace }))
 }
 
+/// Returns what a token records as its use by a proven holder of `public_key`. Agents before this proof existed
+/// repeat their enrolment without it, so their tokens record the key itself.
+fn derive_proven_key(public_key: PublicKey) -> PublicKey {
+    PublicKey(cbb_crypto::sha256(&[b"cbb proven key v1\0", &public_key.0]).0)
+}
+
 /// Spends an enrolment token on a robot's own key.
-#[utoipa::path(post, path = "/v1/enrollment", tag = "registry", request_body = RobotKeys, responses((status = 200, body = EnrolledRobot)))]
+#[utoipa::path(post, path = "/v1/enrollment", tag = "registry", params(EnrollmentProof), request_body = RobotKeys, responses((status = 200, body = EnrolledRobot)))]
 async fn enroll_with_token(
     State(state): State<AppState>,
     token: OneUseToken,
+    Query(proof): Query<EnrollmentProof>,
     Json(keys): Json<RobotKeys>,
 ) -> Result<Json<EnrolledRobot>, HttpError> {
     let (RobotPlacement { name, site }, replace) = get_enrollment_grant(&token)?;
     let robot = NewRobot { name, site, keys, in_service_from_ns: None, events_per_second: None };
     let registry = state.get_confirmed_state().await?;
-    let use_token = Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key: keys.public_key });
+    let is_proven =
+        proof.signature.map(|signature| keys.public_key.verify(&keys.build_enrollment_message(), &signature));
+    let spending_key = if is_proven == Some(true) { derive_proven_key(keys.public_key) } else { keys.public_key };
+    let use_token = Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key: spending_key });
     // Public keys are in every bundle, so naming a registered one proves nothing and must change nothing.
     let owner = registry.robots.get_by_public_key(&keys.public_key);
     let is_repeated =
         owner.is_some_and(|owner| owner.name == robot.name && owner.chains.iter().any(|it| it.id == keys.chain));
     match token.find_spending_key(&registry) {
-        Some(key) if key == keys.public_key && is_repeated => {
-            check_not_revoked(&registry, key)?;
+        Some(key) if [keys.public_key, spending_key].contains(&key) && is_repeated => {
+            check_not_revoked(&registry, keys.public_key)?;
             return describe_enrolled_robot(&registry, &robot.name).map(Json);
         }
         Some(_) => return token.refuse_reuse(&state, ENROLLMENT_PATH).await,
+        None if is_proven == Some(false) => {
+            return Err(HttpError::invalid_input("the signature is not that of public_key for this chain"));
+        }
         None if owner.is_some() && !is_repeated => {
             let key_id = keys.public_key.get_id();
             let message =

@@ -53,6 +53,23 @@ pub struct RobotKeys {
     pub chain: ChainId,
 }
 
+impl RobotKeys {
+    /// Returns what [`EnrollmentProof::signature`] signs.
+    pub fn build_enrollment_message(&self) -> Vec<u8> {
+        [&b"cbb enrollment request v1\0"[..], &self.chain.0].concat()
+    }
+}
+
+/// The query parameters of an enrolment with a token.
+#[derive(Clone, Debug, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EnrollmentProof {
+    /// The key's signature of `cbb enrollment request v1`, a zero byte and the chain id. If the first request has
+    /// it, a repetition needs it too.
+    #[param(value_type = Option<String>)]
+    pub signature: Option<cbb_format::Signature>,
+}
+
 /// A robot to enroll.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
-use cbb_api::Client;
 use cbb_api::access::RobotPlacement;
 use cbb_api::robots::{
     ENROLLMENT_PATH, EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, FLEET_PATH, FleetInfo, NewRobot,
     ROBOTS_PATH, RobotKeys,
 };
+use cbb_api::{Client, Request};
 use cbb_client::{ClientError, Enrollment, RobotDirectory, RobotOptions};
 use cbb_format::FleetId;
 use cbb_platform::Platform;
@@ -75,7 +75,11 @@ async fn enroll_with_token(
         return Err(BadInput::new(format!("the token is for robot {:?} at site {:?}", robot.name, robot.site)).into());
     }
     let (enrollment, keys) = prepare_directory(&arguments.robot_dir, fleet, &robot.name, replace)?;
-    Ok((robot, enrollment, client.post_json(ENROLLMENT_PATH, &keys).await?))
+    let directory = RobotDirectory::new(&Platform::system(), &arguments.robot_dir);
+    let signature =
+        directory.read_identity_key().map_err(classify_client_error)?.sign(&keys.build_enrollment_message());
+    let request = Request::post(ENROLLMENT_PATH, &keys).with_parameter("signature", Some(signature));
+    Ok((robot, enrollment, client.fetch_json(&request).await?))
 }
 
 async fn enroll_as_operator(
