@@ -311,6 +311,11 @@ impl Control {
         self.member.has_caught_up()
     }
 
+    /// Whether `state` knows each seed. The seeds are kept apart from the data, so otherwise `state` is outdated.
+    pub fn knows_every_seed(&self, state: &ControlState) -> bool {
+        self.member.seeds.iter().all(|seed| state.nodes.get(*seed).is_some())
+    }
+
     /// Whether this node is the leader. Two nodes may briefly both believe so.
     pub fn is_leader(&self) -> bool {
         self.member.is_leader()

@@ -132,3 +132,39 @@ async fn rotated_keys_serve_running_robots_offline_robots_and_stopped_peers() {
     cluster.run(&format!("export --site plant --from {from} --to {to} --output all.cbb")).await.assert_success();
     cluster.run("verify all.cbb --trust-root cluster/trust-root.json").await.assert_success();
 }
+
+#[tokio::test]
+async fn node_whose_old_disk_lacks_a_later_member_saves_nothing_in_the_old_epoch() {
+    let mut cluster = TestCluster::start().await;
+    crate::robot_session::enroll_robot(&cluster, "cart").await;
+    let run_agent = async |cluster: &TestCluster, options| {
+        crate::robot_session::run_agent(cluster, "cart", options, r#"{"type": "scan"}"#).await
+    };
+    run_agent(&cluster, "").await.assert_success();
+    let (directory, copy) = (cluster.nodes.get_node_data_directory(0).to_owned(), cluster.get_path("old-disk"));
+    cluster.nodes.stop_node(0).await.unwrap();
+    assert!(tokio::process::Command::new("cp").arg("-a").args([&directory, &copy]).status().await.unwrap().success());
+    cluster.nodes.start_node(0).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    cluster.run("placement --replacement-grace 5s").await.assert_success();
+
+    // The third node learns neither of the fourth nor of the move to it.
+    cluster.nodes.kill_node(2).await.unwrap();
+    cluster.nodes.add_node().await.unwrap();
+    crate::harness::wait_until("the shard has moved", async || {
+        let shard = super::list_shards(&cluster).await.remove(0);
+        (shard["replicas"].to_string().contains("node-4") && shard["copying"] == serde_json::json!([])).then_some(())
+    })
+    .await;
+    cluster.nodes.stop().await.unwrap();
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(copy, directory).unwrap();
+    for index in [0, 2] {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    assert_eq!(run_agent(&cluster, "--drain-timeout 10").await.status, 3);
+    for index in [1, 3] {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    run_agent(&cluster, "").await.assert_success();
+}

@@ -158,14 +158,14 @@ impl Context {
     /// Whether `state` has every epoch of `shard` for which this node was ever fenced. An old disk has
     /// an old control state, under which the node would confirm the writes of a superseded epoch. A Raft
     /// majority can tell, and so can the peers that would have stored the announcement of that epoch. A
-    /// cluster of three nodes has no other epoch.
+    /// cluster of three nodes has no other epoch, but an old state also lacks the nodes that have joined since.
     pub(crate) fn has_recovered_fences(&self, state: &ControlState, shard: &Shard) -> bool {
         let is_reached = |version: Option<&u64>| version.is_some_and(|version| *version <= state.version);
-        state.nodes.count_members() <= shard.replicas.len() || {
-            let recovery = self.repair.recovery.read();
-            is_reached(recovery.confirmed_version.as_ref())
-                || state.excludes_later_epoch(shard, |node| is_reached(recovery.peer_versions.get(&node)))
-        }
+        let recovery = self.repair.recovery.read();
+        is_reached(recovery.confirmed_version.as_ref())
+            || self.control.knows_every_seed(state)
+                && (state.nodes.count_members() <= shard.replicas.len()
+                    || state.excludes_later_epoch(shard, |node| is_reached(recovery.peer_versions.get(&node))))
     }
 
     pub(super) fn needs_recovery(&self, state: &ControlState, shard: &Shard) -> bool {
