@@ -38,7 +38,12 @@ impl Registration {
         }
     }
 
-    fn create_command(&self, time: Timestamp) -> Command {
+    /// A chain's time ends the missing span of its predecessor, so without a confirmed time that span has no end.
+    fn create_command(&self, context: &Context) -> Command {
+        let time = match self {
+            Self::Chain { .. } => context.get_time_interval().map_or(Timestamp::MAX, |interval| interval.earliest),
+            _ => context.get_approximate_time(),
+        };
         match self.clone() {
             Self::Chain { robot, chain, has_genesis: true } => Command::RegisterProvenChain { robot, chain, time },
             Self::Chain { robot, chain, has_genesis: false } => Command::RegisterChain { robot, chain, time },
@@ -113,10 +118,18 @@ async fn propose_registrations(context: Arc<Context>) {
     let proposals = &context.ingest.proposals;
     loop {
         proposals.has_pending.notified().await;
-        let (pending, time) = (proposals.list_pending(|_| true), context.get_approximate_time());
-        let commands = pending.iter().map(|(registration, _)| registration.create_command(time));
-        let mut is_decided = true;
-        for ((registration, _), result) in pending.iter().zip(context.control.propose_all(commands.collect()).await) {
+        let (mut pending, mut commands, mut is_decided) = (Vec::new(), Vec::new(), true);
+        for (registration, _) in proposals.list_pending(|_| true) {
+            match registration.create_command(&context) {
+                Command::RegisterChain { time: Timestamp::MAX, .. }
+                | Command::RegisterProvenChain { time: Timestamp::MAX, .. } => is_decided = false,
+                command => {
+                    pending.push(registration);
+                    commands.push(command);
+                }
+            }
+        }
+        for (registration, result) in pending.iter().zip(context.control.propose_all(commands).await) {
             if matches!(result, Ok(_) | Err(ControlError::Refused(_))) {
                 proposals.pending.lock().registrations.remove(registration);
             } else {
@@ -140,7 +153,7 @@ impl Context {
         let pending = self.ingest.proposals.list_pending(|owner| owner.is_some() && robot.or(owner) == owner);
         let mut state = self.control.get_state();
         for (registration, _) in pending {
-            let (version, command) = (state.version, registration.create_command(self.get_approximate_time()));
+            let (version, command) = (state.version, registration.create_command(self));
             // The majority will refuse the same commands.
             let _ = Arc::make_mut(&mut state).apply_at(version, command);
         }
@@ -150,7 +163,7 @@ impl Context {
     /// Proposes `registration`, unless the registry would refuse it.
     pub(super) fn propose_registration(&self, registration: Registration) -> Result<(), CommandError> {
         let mut state = Arc::unwrap_or_clone(self.get_provisional_state(registration.get_robot()));
-        state.apply(registration.create_command(self.get_approximate_time()))?;
+        state.apply(registration.create_command(self))?;
         self.ingest.proposals.add_registration(registration);
         Ok(())
     }
