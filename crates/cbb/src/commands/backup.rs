@@ -7,7 +7,7 @@ use cbb_api::operations::BACKUP_PATH;
 use cbb_api::window::format_time;
 use cbb_api::{Client, Request};
 use cbb_platform::Platform;
-use cbb_server::operations::backup::{Backup, BackupError};
+use cbb_server::operations::backup::{Backup, BackupError, save_superseded_state};
 
 use crate::context::Context;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
@@ -84,6 +84,18 @@ pub async fn run_restore(arguments: RestoreArguments, context: &Context) -> Comm
     }
 }
 
+/// The other nodes fetch the control state from their seeds, which in a large cluster are only some of the members.
+fn check_seed(backup: &Backup, name: &str) -> Result<(), BadInput> {
+    let seeds = cbb_server::identity::list_seeds(&backup.state);
+    match backup.state.nodes.get_by_name(name) {
+        Some(node) if seeds.iter().all(|seed| seed.id != node.id) => Err(BadInput::new(format!(
+            "--control-state needs one of the first {} nodes of `cbb node list`, and {name} is not among them",
+            seeds.len()
+        ))),
+        _ => Ok(()),
+    }
+}
+
 async fn restore_node(arguments: &RestoreArguments, context: &Context) -> anyhow::Result<()> {
     let (config, platform) = (super::node::load_config(context)?, Platform::system());
     let bytes = std::fs::read(&arguments.file)
@@ -94,17 +106,17 @@ async fn restore_node(arguments: &RestoreArguments, context: &Context) -> anyhow
     }
     if arguments.control_state {
         backup.check_cluster_stopped(&platform).await?;
+        check_seed(&backup, &arguments.node)?;
     }
     let verb = if backup.restore_identity(&arguments.node, &config)? { "Restored" } else { "Kept" };
     print_line(format!("{verb} the identity of {}.", arguments.node))?;
-    let superseded_directory = config.get_superseded_directory();
-    if let Err(error) = cbb_server::operations::backup::save_superseded_state(
-        &platform,
-        &config.get_control_directory(),
-        &superseded_directory,
-    )
-    .await
-    {
+    if platform.network.connect(&config.listen_address.to_string()).await.is_ok() {
+        return Err(
+            BadInput::new(format!("node {} is running; stop it and repeat this command", arguments.node)).into()
+        );
+    }
+    let (control_directory, superseded_directory) = (config.get_control_directory(), config.get_superseded_directory());
+    if let Some(error) = save_superseded_state(&platform, &control_directory, &superseded_directory).await? {
         eprintln!("The changes that only this disk has cannot be recovered: {error}");
     }
     if arguments.control_state {
@@ -112,7 +124,7 @@ async fn restore_node(arguments: &RestoreArguments, context: &Context) -> anyhow
         print_line(format!("Restored {}.", describe_backup(&backup)))?;
         print_line(
             "Later sites, robots, findings and holds return only from a disk that survived: repeat the enrolments, \
-             revocations, tokens and holds since then.",
+             revocations, tokens, holds and changes of retention rules since then.",
         )?;
     }
     Ok(())

@@ -87,8 +87,14 @@ pub enum Command {
     /// As `AddRobotKey`, for a key entry that the robot's key `introduced_by` has sealed. The new key
     /// inherits any revocation of that key.
     IntroduceRobotKey { robot: RobotId, public_key: PublicKey, introduced_by: KeyId, time: i64 },
-    /// Registers a robot under the id that it had before a restore, by which the disks know its data.
-    RecoverRobot(Box<Robot>),
+    /// Registers robots of one shard under the ids that they had before a restore, by which the disks know their data.
+    /// If that shard is unknown, they get a new one on `replica_sets`, of which the last is the current one.
+    /// A robot whose id, name, key or chain is in use is left out.
+    RecoverRobots { robots: Vec<Robot>, replica_sets: Vec<ReplicaSet> },
+    /// Starts an epoch in which `shard` is also read and copied from `replicas`, which stored it before a restore.
+    RecoverReplicas { shard: ShardId, replicas: ReplicaSet },
+    /// Ends a restoration, which began no later than `time`. Idempotent.
+    CompleteRestoration { time: i64 },
 }
 
 impl Command {
@@ -99,7 +105,7 @@ impl Command {
             Self::CreateSite(_)
                 | Self::UpdateSite(_)
                 | Self::EnrollRobot(_)
-                | Self::RecoverRobot(_)
+                | Self::RecoverRobots { .. }
                 | Self::RegisterChain { .. }
                 | Self::RegisterProvenChain { .. }
                 | Self::AddRobotKey { .. }
@@ -115,6 +121,14 @@ impl Command {
                 | Self::RotateNodeKey { .. }
                 | Self::SetNodeStatus { .. }
         )
+    }
+
+    /// Whether the command, or a part of it, adds a node.
+    pub fn adds_node(&self) -> bool {
+        match self {
+            Self::Atomic(commands) => commands.iter().any(Self::adds_node),
+            _ => matches!(self, Self::AddNode(_) | Self::JoinNode(_)),
+        }
     }
 
     /// Returns the latest time at which the command, or a part of it, revokes a robot's key.

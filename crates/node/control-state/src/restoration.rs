@@ -22,6 +22,7 @@ const MAX_RESTORATIONS: usize = 512;
 pub struct Restoration {
     /// A random number, which distinguishes two restorations of one backup.
     pub id: u64,
+    /// The machine that restores may have a wrong clock, so this is `i64::MAX` until the restoration is complete.
     pub time: i64,
     pub backup_version: u64,
     pub backup_time: i64,
@@ -45,19 +46,29 @@ impl ControlState {
             }
         }
         // No cluster commits a version each microsecond, so this exceeds what any earlier restoration has reached.
-        let microseconds = (restoration.time.max(0) as u64 / 1000).max(MIN_RESTORED_VERSION);
+        let microseconds =
+            (restoration.time.max(restoration.backup_time).max(0) as u64 / 1000).max(MIN_RESTORED_VERSION);
         if microseconds + RESTORE_GAP > self.version {
             self.version = microseconds;
         }
         let first_version = self.version + RESTORE_GAP;
         // Robots ignore a placement with a lower epoch than one that they have seen.
         self.shards.start_epoch(first_version);
-        self.restorations.push_back(restoration);
+        self.restorations.push_back(Restoration { time: i64::MAX, ..restoration });
         self.start_log_origin();
         self.transparency.suspend_log(first_version);
         self.state_archive.is_rolled_back = false;
         self.state_archive.changed_version = first_version;
         Ok(())
+    }
+
+    /// Whether a node can still add what its disk knew before the last restoration.
+    pub fn is_being_restored(&self) -> bool {
+        self.restorations.last().is_some_and(|restoration| restoration.time == i64::MAX)
+    }
+
+    pub(crate) fn complete_restoration(&mut self, time: i64) {
+        self.restorations.iter_mut().filter(|it| it.time == i64::MAX).for_each(|restoration| restoration.time = time);
     }
 
     /// Returns the id of the next row of a table that has `row_count` rows. Rows are never deleted.

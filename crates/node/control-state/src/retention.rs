@@ -56,6 +56,19 @@ impl RetentionRules {
         Self { type_max_ages: type_max_ages.collect(), default_max_age }
     }
 
+    /// Returns the changes after which these rules also keep whatever `other` keeps.
+    pub(crate) fn list_extensions(&self, other: &Self) -> Vec<RetentionChange> {
+        let merged = self.merge_longest(other);
+        let default_change = RetentionChange { types: Vec::new(), max_age_seconds: merged.default_max_age };
+        let names = std::collections::BTreeSet::from_iter(self.type_max_ages.keys().chain(merged.type_max_ages.keys()));
+        let type_changes = names.into_iter().filter_map(|name| {
+            let max_age_seconds = merged.type_max_ages.get(name).copied();
+            (max_age_seconds != self.type_max_ages.get(name).copied())
+                .then(|| RetentionChange { types: vec![name.clone()], max_age_seconds })
+        });
+        type_changes.chain((merged.default_max_age != self.default_max_age).then_some(default_change)).collect()
+    }
+
     /// Applies `change`. After an error the rules may be partly changed.
     pub fn apply_change(&mut self, change: &RetentionChange) -> Result<(), CommandError> {
         if change.max_age_seconds == Some(0) {
@@ -148,7 +161,7 @@ pub struct Retention {
     pub rules: Arc<RetentionRules>,
     /// The latest expiries, oldest first.
     pub expiries: imbl::Vector<Expiry>,
-    change_count: u64,
+    pub(crate) change_count: u64,
 }
 
 impl Retention {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::MultiIndex;
 use crate::names::validate_length;
-use crate::{CommandError, ControlState, MAX_NOTE_BYTES, validate_name};
+use crate::{CommandError, ControlState, MAX_NOTE_BYTES, ReplicaSet, validate_name};
 
 /// The load of a robot whose enrolment states none, in events per second.
 pub const DEFAULT_ROBOT_LOAD: u32 = 150;
@@ -368,20 +368,25 @@ impl ControlState {
         ids.find(|id| self.robots.get(*id).is_none()).expect("the range has no end")
     }
 
-    pub(crate) fn recover_robot(&mut self, mut robot: Robot) -> Result<(), CommandError> {
-        if self.robots.get(robot.id).or(self.robots.get_by_name(&robot.name)).is_some()
+    /// Whether another robot has the id, the name, a key or a chain of `robot`.
+    pub(crate) fn has_conflicting_robot(&self, robot: &Robot) -> bool {
+        self.robots.get(robot.id).or(self.robots.get_by_name(&robot.name)).is_some()
             || robot.keys.iter().any(|key| self.robots.get_by_key_id(key.id).is_some())
             || robot.chains.iter().any(|chain| self.robots.get_by_chain(&chain.id).is_some())
-        {
-            return Err(CommandError::already_exists("robot", robot.name));
-        }
-        let site = robot.get_site().ok_or_else(|| CommandError::invalid("robot", "it has no site"))?;
-        if self.shards.get(robot.shard).is_none() {
-            robot.shard = self.assign_shard(site, robot.get_active_load())?;
-        }
-        self.shards.change_load(robot.shard, 0, robot.get_active_load())?;
-        self.robots.insert(robot);
-        Ok(())
+    }
+
+    pub(crate) fn recover_robots(&mut self, mut robots: Vec<Robot>, sets: Vec<ReplicaSet>) -> Result<(), CommandError> {
+        robots.retain(|robot| !self.has_conflicting_robot(robot));
+        // The recorder robot of a new shard must not take one of these ids.
+        robots.iter().for_each(|robot| self.robots.insert(robot.clone()));
+        let Some(first) = robots.first() else { return Ok(()) };
+        let site = first.get_site().ok_or_else(|| CommandError::invalid("robot", "it has no site"))?;
+        let shard = match self.shards.get(first.shard) {
+            Some(shard) => shard.id,
+            None => self.create_recovered_shard(site, &sets)?,
+        };
+        robots.iter().try_for_each(|robot| self.robots.set_shard(robot.id, shard))?;
+        self.shards.change_load(shard, 0, robots.iter().map(Robot::get_active_load).sum())
     }
 
     pub(crate) fn enroll_robot(&mut self, enrollment: Enrollment) -> Result<RobotId, CommandError> {

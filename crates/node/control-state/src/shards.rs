@@ -35,7 +35,7 @@ pub struct Shard {
     pub parent: Option<ShardId>,
     /// The hidden robot whose chains hold this shard's Merkle leaves.
     pub recorder_robot: RobotId,
-    /// The version that created the shard.
+    /// The version that created the shard, or 0 if its data is older than a restore.
     pub created_version: u64,
     /// The sum of the loads of the shard's robots that are in service, in events per second.
     pub load: u64,
@@ -45,6 +45,11 @@ impl Shard {
     /// Whether every replica holds everything that was saved before the current epoch.
     pub fn is_fully_copied(&self) -> bool {
         self.copied_by.len() == REPLICA_COUNT
+    }
+
+    /// Whether the current or a previous replica set has exactly the nodes of `replicas`.
+    pub(crate) fn has_replica_set(&self, replicas: &ReplicaSet) -> bool {
+        self.previous.iter().chain([&self.replicas]).any(|set| replicas.iter().all(|node| set.contains(node)))
     }
 
     /// Returns the members of the current and the previous replica sets.
@@ -191,6 +196,35 @@ impl ControlState {
             load: 0,
         });
         id
+    }
+
+    /// Creates a shard for data that is already on `replica_sets`, of which the last is the current one.
+    pub(crate) fn create_recovered_shard(
+        &mut self,
+        site: SiteId,
+        replica_sets: &[ReplicaSet],
+    ) -> Result<ShardId, CommandError> {
+        let (replicas, previous) =
+            replica_sets.split_last().ok_or_else(|| CommandError::invalid("replica sets", "the list is empty"))?;
+        let id = self.create_shard(site, *replicas);
+        let mut shard = Shard::clone(self.shards.require(id)?);
+        // No replica may take the shard for new, because its disk may be one of those that were lost.
+        shard.created_version = 0;
+        shard.previous = previous.to_vec();
+        shard.copied_by.retain(|_| previous.is_empty());
+        self.shards.store(shard);
+        Ok(id)
+    }
+
+    pub(crate) fn recover_replicas(&mut self, id: ShardId, replicas: ReplicaSet) -> Result<(), CommandError> {
+        let mut shard = Shard::clone(self.shards.require(id)?);
+        if !shard.has_replica_set(&replicas) {
+            shard.previous.extend([replicas, shard.replicas]);
+            shard.copied_by.clear();
+            shard.epoch = self.version;
+            self.shards.store(shard);
+        }
+        Ok(())
     }
 
     pub(crate) fn set_shard_replicas(

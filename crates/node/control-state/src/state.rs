@@ -169,7 +169,12 @@ impl ControlState {
             }
             Command::SplitShard { shard } => return self.split_shard(shard).map(Outcome::Shard),
             Command::ObserveZones { site, zones } => self.sites.observe_zones(site, zones),
-            Command::RecoverRobot(robot) => self.recover_robot(*robot),
+            Command::RecoverRobots { robots, replica_sets } => self.recover_robots(robots, replica_sets),
+            Command::RecoverReplicas { shard, replicas } => self.recover_replicas(shard, replicas),
+            Command::CompleteRestoration { time } => {
+                self.complete_restoration(time);
+                Ok(())
+            }
             Command::UpdateSite(update) => self.update_site(update),
             Command::RegisterChain { robot, chain, time } => self.robots.register_chain(robot, chain, time),
             Command::AddRobotKey { robot, public_key, time } => self.robots.add_key(robot, public_key, time),

@@ -1,8 +1,9 @@
 //! Carries over what a restore would forget, from a state that it has superseded.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cbb_format::{RobotId, SiteId};
+use cbb_format::{NodeId, RobotId, SiteId};
 
 use crate::*;
 
@@ -10,8 +11,9 @@ use crate::*;
 pub const RECOVERY_PASS_COUNT: usize = 3;
 
 impl ControlState {
-    /// Returns the commands that add the sites, robots, findings, holds and log keys which only `superseded` has.
-    /// They undo no later change, so `superseded` may be of any age. One that conflicts with such a change fails.
+    /// Returns the commands that add the sites, robots, findings, holds, node labels and log keys which only
+    /// `superseded` has, and that extend the retention rules to its own. They undo no later change but a shorter
+    /// rule, so `superseded` may be of any age. One that conflicts with such a change fails.
     pub fn list_recovery_commands(&self, superseded: &Self) -> Vec<Command> {
         let mut commands = Vec::new();
         for LogKey { verifier_key, recorder_key, .. } in superseded.transparency.settings.keys.iter().cloned() {
@@ -21,17 +23,25 @@ impl ControlState {
             }
         }
         commands.extend(superseded.sites.iter().flat_map(|site| self.list_site_commands(site)));
+        commands.extend(superseded.shards.iter().filter_map(|shard| self.create_robots_command(superseded, shard)));
         let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
         commands.extend(robots.filter_map(|robot| self.list_robot_commands(superseded, robot)).flatten());
         let is_same_robot = |id| self.get_robot_name(id) == superseded.get_robot_name(id);
         for FindingRecord { id, finding, annotations, .. } in superseded.findings.iter().map(Arc::as_ref) {
-            if !self.findings.contains(finding)
-                && finding.robot.into_iter().chain(finding.other_robot).all(is_same_robot)
-            {
-                let notes =
-                    annotations.iter().cloned().map(|annotation| Command::AnnotateFinding { finding: *id, annotation });
-                commands.extend([Command::ReportFinding(Box::new(finding.clone()))].into_iter().chain(notes));
+            if finding.robot.into_iter().chain(finding.other_robot).all(is_same_robot) {
+                let is_known = self.findings.contains(finding);
+                commands.extend((!is_known).then(|| Command::ReportFinding(Box::new(finding.clone()))));
+                let known_notes = self.findings.get(id).map_or(&[][..], |record| &record.annotations);
+                let notes = annotations.iter().filter(|note| !known_notes.contains(note)).cloned();
+                commands.extend(notes.map(|annotation| Command::AnnotateFinding { finding: *id, annotation }));
             }
+        }
+        if self.precedes(superseded) {
+            commands.extend(superseded.nodes.iter_members().filter_map(|node| self.create_label_command(node)));
+        }
+        if self.precedes(superseded) || self.retention.change_count < superseded.retention.change_count {
+            let changes = self.retention.rules.list_extensions(&superseded.retention.rules).into_iter();
+            commands.extend(changes.map(|change| Command::Retention(RetentionCommand::ChangeRules(change))));
         }
         for hold in superseded.holds.iter().filter(|hold| self.holds.get(&hold.name).is_none()) {
             if let Some(site) = self.find_same_site(superseded, hold.selection.site) {
@@ -40,6 +50,68 @@ impl ControlState {
             }
         }
         commands
+    }
+
+    /// Returns the commands that make shards read from the replica sets in which `node` stored their robots in
+    /// `superseded`. A shard may have moved or split since the backup.
+    pub fn list_replica_commands(&self, superseded: &Self, node: NodeId) -> Vec<Command> {
+        let mut missing_sets = BTreeSet::new();
+        for old in superseded.shards.iter_node(node).filter(|_| self.precedes(superseded)) {
+            let sets = self.convert_replica_sets(old).unwrap_or_default();
+            let robots = superseded.robots.iter_shard(old.id).filter(|it| self.get_robot_name(it.id) == Some(&it.name));
+            for shard in robots.filter_map(|robot| self.get_robot_shard(robot.id)) {
+                missing_sets.extend(sets.iter().filter(|set| !shard.has_replica_set(set)).map(|set| (shard.id, *set)));
+            }
+        }
+        missing_sets.into_iter().map(|(shard, replicas)| Command::RecoverReplicas { shard, replicas }).collect()
+    }
+
+    /// Returns the robots of `superseded` that this state does not have under their ids.
+    pub fn list_unrecovered_robots<'a>(&self, superseded: &'a Self) -> Vec<&'a Arc<Robot>> {
+        let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
+        robots.filter(|robot| self.get_robot_name(robot.id) != Some(&robot.name)).collect()
+    }
+
+    /// Whether `superseded` has changes from after the version at which this state's history left its own.
+    fn precedes(&self, superseded: &Self) -> bool {
+        let is_shared = |id| superseded.restorations.iter().any(|restoration| restoration.id == id);
+        let first_own_restoration = self.restorations.iter().find(|restoration| !is_shared(restoration.id));
+        first_own_restoration.map_or(self.version, |restoration| restoration.backup_version) < superseded.version
+    }
+
+    /// Returns the replica sets of `old`, oldest first. Other nodes stand in for those that are no members here.
+    fn convert_replica_sets(&self, old: &Shard) -> Option<Vec<ReplicaSet>> {
+        let is_member = |id: &NodeId| self.nodes.get(*id).is_some_and(|node| node.status != NodeStatus::Removed);
+        let convert = |set: &ReplicaSet| {
+            let others = self.nodes.iter_members().map(|node| node.id).filter(|id| !set.contains(id));
+            Vec::from_iter(set.iter().copied().filter(is_member).chain(others).take(REPLICA_COUNT)).try_into().ok()
+        };
+        old.previous.iter().chain([&old.replicas]).map(convert).collect()
+    }
+
+    /// Returns the command that registers those robots of `old` which this state lacks, once it has their sites.
+    fn create_robots_command(&self, superseded: &Self, old: &Shard) -> Option<Command> {
+        let robots =
+            superseded.robots.iter_shard(old.id).filter(|it| !it.is_recorder && !self.has_conflicting_robot(it));
+        let robots = Vec::from_iter(robots.filter_map(|robot| {
+            Some(Robot { site_history: self.convert_site_history(superseded, robot)?, ..Robot::clone(robot) })
+        }));
+        (!robots.is_empty()).then_some(Command::RecoverRobots { robots, replica_sets: self.convert_replica_sets(old)? })
+    }
+
+    /// Returns the command that adds the labels which only `old` has. The placement of a recovered site needs them.
+    fn create_label_command(&self, old: &Node) -> Option<Command> {
+        let node = self.nodes.get(old.id).filter(|node| node.name == old.name)?;
+        let labels = BTreeMap::from_iter(old.labels.clone().into_iter().chain(node.labels.clone()));
+        let update = NodeUpdate { node: node.id, address: None, api_address: None, failure_domain: None, labels: None };
+        (labels != node.labels).then_some(Command::UpdateNode(NodeUpdate { labels: Some(labels), ..update }))
+    }
+
+    fn convert_site_history(&self, superseded: &Self, old: &Robot) -> Option<Vec<SiteInterval>> {
+        let convert = |interval: &SiteInterval| {
+            Some(SiteInterval { site: self.find_same_site(superseded, interval.site)?, ..*interval })
+        };
+        old.site_history.iter().map(convert).collect()
     }
 
     fn find_same_site(&self, superseded: &Self, id: SiteId) -> Option<SiteId> {
@@ -65,15 +137,9 @@ impl ControlState {
         maps.map(|map| Command::UpdateSite(SiteUpdate { map: Some(map), ..SiteUpdate::new(site.id) })).collect()
     }
 
-    /// Returns `None` while this state lacks a site of `old`, or if its id is another robot's.
+    /// Returns `None` while this state lacks `old` or one of its sites, or if its id is another robot's.
     fn list_robot_commands(&self, superseded: &Self, old: &Robot) -> Option<Vec<Command>> {
-        let convert = |interval: &SiteInterval| {
-            Some(SiteInterval { site: self.find_same_site(superseded, interval.site)?, ..*interval })
-        };
-        let site_history: Vec<_> = old.site_history.iter().map(convert).collect::<Option<_>>()?;
-        let Some(known) = self.robots.get(old.id) else {
-            return Some(vec![Command::RecoverRobot(Box::new(Robot { site_history, ..old.clone() }))]);
-        };
+        let (known, site_history) = (self.robots.get(old.id)?, self.convert_site_history(superseded, old)?);
         let robot = (known.name == old.name).then_some(old.id)?;
         let mut commands = Vec::from_iter(old.keys.iter().filter_map(|key| create_key_command(known, key)));
         let chains = old.chains.iter().filter(|chain| self.robots.get_by_chain(&chain.id).is_none());

@@ -1,5 +1,6 @@
 //! Backup, and restore after the loss of every node.
 
+mod later_changes;
 mod surviving_disks;
 
 use std::os::unix::fs::PermissionsExt;
@@ -31,11 +32,17 @@ pub async fn destroy_node(cluster: &TestCluster, index: usize) {
 
 /// Restores and starts all nodes, with the control state on the first.
 pub async fn restore_cluster(cluster: &TestCluster) {
-    for (index, options) in ["--control-state", "", ""].into_iter().enumerate() {
+    restore_cluster_on(cluster, 0).await;
+}
+
+async fn restore_cluster_on(cluster: &TestCluster, state_index: usize) {
+    let indexes = 0..cluster.nodes.node_count();
+    for index in indexes.clone() {
+        let options = if index == state_index { "--control-state" } else { "" };
         cluster.run(&format_restore(index, options)).await.assert_success();
     }
-    for index in 0..3 {
-        cluster.nodes.start_node(index).await.unwrap();
+    for result in futures::future::join_all(indexes.map(|index| cluster.nodes.start_node(index))).await {
+        result.unwrap();
     }
     cluster.nodes.wait_until_ready().await.unwrap();
 }
@@ -73,6 +80,7 @@ async fn restore_refuses_a_damaged_backup_and_a_wrong_node() {
     let restore = "restore backup --config cluster/node-1/node.toml --node";
     cluster.run(&format!("{restore} node-9")).await.assert_error(2, "the backup has node-1, node-2, node-3");
     cluster.run(&format!("{restore} node-2")).await.assert_error(2, "is not the identity of this node");
+    cluster.run(&format!("{restore} node-1")).await.assert_error(2, "node-1 is running");
 
     let bytes = std::fs::read(&path).unwrap();
     let variants: [(&[u8], &str); 4] = [

@@ -5,3 +5,4 @@ mod fixtures;
 mod placement;
 mod replay;
 mod retention;
+mod superseded;

@@ -135,6 +135,10 @@ impl Context {
             .all(|replicas| replicas.iter().filter(is_up_to_date).count() >= QUORUM_SIZE);
         // A node that is still recovering can lack what the archive has.
         let have_all_answered = nodes.iter().all(|node| is_up_to_date(&node) || self.control.is_declared_lost(*node));
+        // During a restoration, the shard map can still lack the nodes that hold the entries.
+        if state.is_being_restored() && !missing.is_empty() {
+            return false;
+        }
 
         let stream = StreamKey { robot, chain: holdings.chain, class: StreamClass::Sealed };
         let never_acknowledged = missing.subtract(&holdings.acknowledged);

@@ -146,7 +146,8 @@ impl Cluster for NodeCluster {
             return Ok(None);
         }
         let node = self.get_node()?;
-        if state.restorations.last().is_some_and(|last| node.get_wall_time() < last.time + RESTORE_GRACE_NS) {
+        let pause_end = state.restorations.last().map(|last| last.time.saturating_add(RESTORE_GRACE_NS));
+        if pause_end.is_some_and(|end| node.get_confirmed_time().is_none_or(|now| now < end)) {
             return Ok(None);
         }
         plan_retention(&node, RuleChoice::Scheduled).await

@@ -1,21 +1,74 @@
 //! What a starting node takes over from before a restore or a rollback.
 
-use std::sync::Weak;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cbb_consensus::{ControlError, recover_superseded_states};
 use cbb_control_state::Command;
+use cbb_protocol::{Rpc, TrafficClass};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 
 use super::confirm_no_rollback;
 use crate::Node;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an enrolment waits for the other nodes to start after a restore.
+const RESTORATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Asks whether a node has committed what only its disk had at a restore.
+#[derive(Serialize, Deserialize)]
+struct HasRecoveredSupersededStates;
+
+impl Rpc for HasRecoveredSupersededStates {
+    const METHOD: &'static str = "operations.has_recovered_superseded_states";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    type Response = Result<bool, String>;
+}
+
+/// Returns the names of the members that may yet add to the restored state.
+async fn list_awaited_nodes(node: &Node) -> Vec<String> {
+    let state = node.control.get_state();
+    let members = state.nodes.iter_members().filter(|member| !node.control.is_declared_lost(member.id));
+    let calls = members.map(async |member| {
+        let response = node.mesh.call(member.id, &HasRecoveredSupersededStates, CALL_TIMEOUT).await;
+        (response != Ok(Ok(true))).then(|| member.name.clone())
+    });
+    join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
+}
+
+/// Ends a restoration once every member has taken part, and dates it by the confirmed time of this node's start.
+async fn complete_restoration(node: Weak<Node>) {
+    let Some(mut states) = node.upgrade().map(|node| node.control.subscribe()) else { return };
+    while states.wait_for(|state| state.is_being_restored()).await.is_ok() {
+        let Some(node) = node.upgrade() else { return };
+        if list_awaited_nodes(&node).await.is_empty()
+            && let Some(now) = node.get_confirmed_time()
+        {
+            let time = now - node.started_at.elapsed().as_nanos() as i64;
+            if let Err(error) = node.control.propose(Command::CompleteRestoration { time }).await {
+                tracing::info!(%error, "cannot complete the restoration yet");
+            }
+        }
+        drop(node);
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn start_completion(node: &Arc<Node>) {
+    crate::operations::register(node, |node, HasRecoveredSupersededStates| async move {
+        Ok(node.history.state_archiver.has_recovered_superseded_states.load(Ordering::Relaxed))
+    });
+    node.tasks.spawn(complete_restoration(Arc::downgrade(node)));
+}
 
 /// Commits the changes that only this disk had at a restore, and imports what was archived since the disk was current.
 pub(super) async fn catch_up(node: Weak<Node>) {
     let Some(current) = node.upgrade() else { return };
+    start_completion(&current);
     let (platform, control, archive) =
         (current.platform.clone(), current.control.clone(), current.history.archive.clone());
     let directory = current.config.get_superseded_directory();
@@ -43,10 +96,19 @@ impl Node {
         if !command.assigns_id() {
             return Ok(());
         }
-        // A repeated enrolment must find the robot that this node's disk had.
+        // A repeated enrolment must find the robot that any node's disk had.
         while !self.history.state_archiver.has_recovered_superseded_states.load(Ordering::Relaxed) {
             self.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
             tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        let mut states = self.control.subscribe();
+        let completion = async { drop(states.wait_for(|state| !state.is_being_restored()).await) };
+        if !command.adds_node() && tokio::time::timeout(RESTORATION_TIMEOUT, completion).await.is_err() {
+            let names = list_awaited_nodes(self).await.join(", ");
+            return Err(format!(
+                "the restore is not complete, and a disk may still return this site or robot; \
+                 start each node, or run `cbb node declare-lost` for it; awaited_nodes=[{names}]"
+            ));
         }
         let cause = match tokio::time::timeout(ARCHIVE_TIMEOUT, confirm_no_rollback(self)).await {
             // The control state refuses the command itself.

@@ -1,0 +1,153 @@
+//! Restores of a cluster whose layout, rules or clocks differ from those of its backup.
+
+use jiff::{SignedDuration, Timestamp};
+use serde_json::{Value, json};
+
+use super::{destroy_node, format_restore, restore_cluster, restore_cluster_on};
+use crate::harness::{TestCluster, list_field, wait_until};
+use crate::node_faults::{FAULT_SETTING, set_faults};
+use crate::operations::{list_nodes, list_shards};
+use crate::robot_session::{enroll_robot, list_finding_kinds, run_agent, run_query, select_since};
+
+/// Records an event whose type is the name of `robot`, and waits until each replica has it and each node the same state.
+async fn record_everywhere(cluster: &TestCluster, robot: &str) {
+    run_agent(cluster, robot, "", &json!({"type": robot}).to_string()).await.assert_success();
+    wait_until("every replica has the event", async || {
+        let status = cluster.run("status --format json").await.parse_json();
+        let mut versions = status["nodes"].as_array().unwrap().iter().map(|node| &node["details"]["control_version"]);
+        let first_version = versions.next();
+        let is_replicated = cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0;
+        (is_replicated && versions.all(|version| Some(version) == first_version)).then_some(())
+    })
+    .await;
+}
+
+/// Waits for the event of `robot`. Until then, each answer must say that replicas are unavailable.
+async fn wait_for_event(cluster: &TestCluster, start: Timestamp, site: &str, robot: &str) {
+    wait_until("the event is served", async || {
+        let answer = run_query(cluster, &select_since(start).replace("plant", site)).await;
+        let is_served = list_field(&answer["events"], "type").contains(&robot);
+        assert!(is_served || list_field(&answer["incomplete"], "reason").contains(&"replicas_unavailable"), "{answer}");
+        is_served.then_some(())
+    })
+    .await;
+}
+
+async fn label_nodes(cluster: &TestCluster, names: impl IntoIterator<Item = String>) {
+    for name in names {
+        cluster.run(&format!("node update {name} --label region=north")).await.assert_success();
+    }
+}
+
+#[tokio::test]
+async fn old_voters_follow_a_control_state_that_is_restored_on_another_node() {
+    let cluster = TestCluster::start_with(4, "").await;
+    cluster.run("backup --output backup").await.assert_success();
+    let get_origin = async |index| {
+        cluster.nodes.client().with_single_endpoint(index).get_json::<Value>("/v1/log").await.unwrap()["origin"].take()
+    };
+    let old_origin = get_origin(0).await;
+    cluster.nodes.stop().await.unwrap();
+    restore_cluster_on(&cluster, 3).await;
+    let origin = get_origin(3).await;
+    assert_ne!(origin, old_origin);
+    for index in 0..3 {
+        assert_eq!(get_origin(index).await, origin);
+    }
+}
+
+#[tokio::test]
+async fn surviving_disk_returns_a_labelled_site_and_a_longer_retention_rule() {
+    let (cluster, start) = (TestCluster::start().await, Timestamp::now());
+    cluster.run("retention set --other-types --max-age 5d").await.assert_success();
+    cluster.run("backup --output backup").await.assert_success();
+    cluster.run("retention set --other-types --max-age 13mo").await.assert_success();
+    label_nodes(&cluster, (1..=3).map(|id| format!("node-{id}"))).await;
+    cluster.run("site create depot --placement-label region=north").await.assert_success();
+    cluster.run("robot enroll cart --site depot --robot-dir cart").await.assert_success();
+    record_everywhere(&cluster, "cart").await;
+    cluster.nodes.stop_node(2).await.unwrap();
+    for index in 0..2 {
+        destroy_node(&cluster, index).await;
+    }
+    restore_cluster(&cluster).await;
+
+    let policy = cluster.run("retention list --format json").await.parse_json();
+    assert_eq!(policy["default_max_age_seconds"], 397 * 86_400);
+    wait_for_event(&cluster, start, "depot", "cart").await;
+    assert!(list_nodes(&cluster).await.iter().all(|node| node["labels"] == json!({"region": "north"})));
+}
+
+#[tokio::test]
+async fn restore_reads_new_and_moved_shards_from_the_nodes_that_have_their_data() {
+    let (cluster, start) = (TestCluster::start_with(6, "").await, Timestamp::now());
+    enroll_robot(&cluster, "cart").await;
+    cluster.run("backup --output backup").await.assert_success();
+    let old_replicas = list_shards(&cluster).await[0]["replicas"].as_array().unwrap().clone();
+    let other_nodes = (1..=6).map(|id| format!("node-{id}")).filter(|name| !old_replicas.contains(&json!(name)));
+    label_nodes(&cluster, other_nodes).await;
+    cluster.run("site update plant --placement-label region=north").await.assert_success();
+    wait_until("the shard has left its nodes", async || {
+        let shard = list_shards(&cluster).await.remove(0);
+        let has_moved = shard["replicas"].as_array().unwrap().iter().all(|name| !old_replicas.contains(name));
+        (has_moved && shard["copying"] == json!([])).then_some(())
+    })
+    .await;
+    cluster.run("site create depot").await.assert_success();
+    cluster.run("robot enroll gate --site depot --robot-dir gate").await.assert_success();
+    for robot in ["cart", "gate"] {
+        record_everywhere(&cluster, robot).await;
+    }
+    cluster.nodes.stop().await.unwrap();
+    restore_cluster(&cluster).await;
+
+    for (site, robot) in [("plant", "cart"), ("depot", "gate")] {
+        wait_for_event(&cluster, start, site, robot).await;
+        record_everywhere(&cluster, robot).await;
+    }
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn restore_is_dated_by_the_nodes_and_not_by_the_machine_that_runs_it() {
+    let (cluster, offset) = (TestCluster::start_with(3, FAULT_SETTING).await, SignedDuration::from_hours(30 * 24));
+    cluster.run("backup --output backup").await.assert_success();
+    cluster.nodes.stop().await.unwrap();
+    let faults = cbb_fleet_simulator::NodeFaults { clock_offset_ns: offset.as_nanos() as i64, ..Default::default() };
+    (0..3).for_each(|index| set_faults(&cluster, index, faults.clone()));
+    let stop_time = Timestamp::now() + offset;
+    restore_cluster(&cluster).await;
+    cluster.run(&format!("audit --from {stop_time}")).await.assert_error(3, "the cluster was restored");
+    cluster.run(&format!("audit --from {}", Timestamp::now() + offset)).await.assert_success();
+}
+
+#[tokio::test]
+async fn enrolment_after_a_restore_waits_for_the_disk_that_may_know_the_robot() {
+    let (cluster, start) = (TestCluster::start_with(5, "").await, Timestamp::now());
+    cluster.run("backup --output backup").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    record_everywhere(&cluster, "cart").await;
+    let replicas = list_shards(&cluster).await[0]["replicas"].to_string();
+    let survivor = (1..5).find(|index| replicas.contains(&format!("node-{}", index + 1))).unwrap();
+    let others = (0..5).filter(|index| *index != survivor);
+    cluster.nodes.stop_node(survivor).await.unwrap();
+    for index in others.clone() {
+        destroy_node(&cluster, index).await;
+    }
+    for index in 0..5 {
+        cluster.run(&format_restore(index, if index == 0 { "--control-state" } else { "" })).await.assert_success();
+    }
+    for index in others {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    let enrolment = "robot enroll cart --site plant --robot-dir cart";
+    wait_until("the refusal names the node", async || {
+        let output = cluster.run(enrolment).await.assert_error(1, "");
+        output.stderr.contains(&format!("awaited_nodes=[node-{}]", survivor + 1)).then_some(())
+    })
+    .await;
+    cluster.nodes.start_node(survivor).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    cluster.run(enrolment).await.assert_success();
+    wait_for_event(&cluster, start, "plant", "cart").await;
+}
