@@ -210,13 +210,30 @@ async fn entries_of_an_isolated_node_are_listed_or_the_node_is_named() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the audit log omits the query and reports no problem")]
-async fn known_issue_entry_of_an_isolated_node_is_lost_with_its_disk() {
+async fn names_the_period_of_an_isolated_node_that_lost_its_disk() {
+    let start = jiff::Timestamp::now();
     let cluster = query_isolated_node().await;
+    let query_time = jiff::Timestamp::now();
     replace_disk(&cluster, 0).await;
-    let output = cluster.run("audit --action query").await;
-    assert!(
-        output.status == 3 || output.stdout.contains("query"),
-        "the audit log omits the query and reports no problem"
-    );
+    let expected = "node-1 was unreachable and then lost its disk";
+    cluster.run("audit --action query").await.assert_error(3, expected);
+    let output = cluster.run(&format!("audit --from {query_time} --to {query_time}")).await.assert_error(3, expected);
+    assert_eq!((output.stderr.lines().count(), output.stdout.contains("audit.gap")), (1, false), "{output:?}");
+    cluster.run(&format!("audit --to {start}")).await.assert_success();
+    cluster.run(&format!("audit --from {}", jiff::Timestamp::now())).await.assert_success();
+}
+
+#[tokio::test]
+async fn names_no_period_for_a_node_that_was_stopped_until_it_got_a_new_disk() {
+    let cluster = TestCluster::start().await;
+    record_chain(&cluster).await;
+    cluster.nodes.kill_node(1).await.unwrap();
+    let is_down = async || cluster.run("status --check").await.status == 3;
+    let end = tokio::time::Instant::now() + std::time::Duration::from_secs(3);
+    wait_until("the node has been down for longer than an isolated one waits", async || {
+        (is_down().await && tokio::time::Instant::now() > end).then_some(())
+    })
+    .await;
+    replace_disk(&cluster, 1).await;
+    cluster.run("audit").await.assert_success();
 }

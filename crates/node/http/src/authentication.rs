@@ -64,7 +64,7 @@ async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToke
         )));
     }
     check_revocation(state, Credential::Token(token.digest)).await?;
-    if state.node.get_wall_time() >= token.expires_at {
+    if state.node.revocations.get_expiry_time() >= token.expires_at {
         let message = format!("the token expired at {}", format_time(token.expires_at));
         return Err(match state.node.get_confirmed_time() {
             Some(_) => build_refusal(message),
@@ -93,7 +93,7 @@ async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Identi
         return Ok((principal, None));
     }
     if let Some(oidc) = state.oidc.as_ref().filter(|_| credential.contains('.')) {
-        return oidc.verify_id_token(credential, node.get_wall_time()).await;
+        return oidc.verify_id_token(credential, node.revocations.get_expiry_time()).await;
     }
     let token = find_token(state, credential).await?;
     let is_api_token = matches!(token.grant, Grant::Api { .. });

@@ -86,6 +86,11 @@ impl NodeClock {
     pub fn new(machine: Arc<dyn Clock>) -> Self {
         Self { machine, confirmation: RwLock::default() }
     }
+
+    /// Returns a time that has certainly passed, if the time has been confirmed since the start.
+    pub fn get_lower_bound(&self) -> Option<Timestamp> {
+        self.confirmation.read().map(|confirmation| confirmation.advance(self.get_monotonic_time()).earliest)
+    }
 }
 
 impl Clock for NodeClock {

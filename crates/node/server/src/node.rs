@@ -14,7 +14,7 @@ use cbb_storage::{DiskHealth, Store};
 use cbb_transparency::Transparency;
 
 use crate::attestation_client::AttestationClient;
-use crate::audit::AuditLog;
+use crate::audit::{AuditDirectory, AuditLog, mark_new_disk};
 use crate::certificates::CertificateError;
 use crate::config::{NodeConfig, NodeConfigError};
 use crate::history::History;
@@ -85,10 +85,12 @@ impl Node {
         let clock = Arc::new(NodeClock::new(platform.clock.clone()));
         platform.clock = clock.clone();
         let (id, key) = (identity.membership.node_id, identity.get_signing_key());
+        let (opened_at, audit_path) = (tokio::time::Instant::now(), config.data_directory.join("audit"));
         let mesh = Mesh::start(platform.clone(), id, key.clone(), &config.listen_address.to_string()).await;
         let mesh =
             mesh.map_err(|error| NodeConfigError::for_listener("listen_address", config.listen_address, error))?;
         identity.install_keys(&mesh);
+        let new_disk_marker = mark_new_disk(&platform, config.get_control_directory(), &audit_path).await;
         let seeds = identity.membership.seeds.clone();
         let control_options = ControlOptions::new(id, config.get_control_directory(), seeds);
         let control = Control::start(platform.clone(), mesh.clone(), control_options).await?;
@@ -106,7 +108,7 @@ impl Node {
             .map_err(|error| NodeConfigError::for_key("archive", error))?;
         let replica = Replica::start(
             platform.clone(),
-            clock,
+            clock.clone(),
             mesh.clone(),
             control.clone(),
             store.clone(),
@@ -147,7 +149,7 @@ impl Node {
             platform.clone(),
             mesh.clone(),
             control.clone(),
-            config.data_directory.join("audit"),
+            AuditDirectory { path: audit_path, new_disk_marker, opened_at },
             history.state_archiver.objects.clone(),
             key.clone(),
             &tasks,
@@ -156,7 +158,7 @@ impl Node {
             tasks.spawn(Webhook::new(webhook)?.deliver_findings(control.clone()));
         }
         tasks.spawn(keep_membership_current(control.clone(), identity.clone()));
-        let revocations = RevocationCheck::start(&platform, &config, &control, &mesh, &tasks).await;
+        let revocations = RevocationCheck::start(&platform, clock, &config, &control, &mesh, &tasks).await;
         let node = Arc::new(Self {
             id,
             config,
@@ -203,8 +205,11 @@ impl Node {
             state.nodes.iter_members().filter(|node| node.status == cbb_control_state::NodeStatus::Active);
         let live_nodes = active_nodes.filter(|node| self.control.is_node_live(node.id));
         let awaits_voters = status.has_sole_voter && live_nodes.count() >= 3;
+        let awaits_restoration =
+            state.is_being_restored() && state.nodes.iter_members().all(|node| self.control.is_node_live(node.id));
         status.can_vote
             && !awaits_voters
+            && !awaits_restoration
             && self.history.state_archiver.has_recovered_superseded_states.load(std::sync::atomic::Ordering::Relaxed)
             && status.leader.is_some()
             && self.audit.count_missing_chains().is_some()

@@ -19,6 +19,8 @@ pub(crate) struct RevocationRecord {
     pub(crate) isolated_run_time: Duration,
     /// The revocations that peers have reported and the node's control state lacks.
     pub(crate) reported: Vec<(Credential, String)>,
+    /// A time that had certainly passed, so that a token which had expired stays so if the clock is set back.
+    pub(crate) passed_time: Option<i64>,
 }
 
 pub(crate) struct RevocationFile {

@@ -14,6 +14,7 @@ use cbb_control_state::{ControlState, NodeStatus};
 use cbb_format::{Hash, NodeId, PublicKey};
 use cbb_platform::{Clock, Platform, TaskGroup};
 use cbb_protocol::{Mesh, Rpc, TrafficClass};
+use cbb_replica::NodeClock;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -100,7 +101,9 @@ impl LeaderContact {
 }
 
 pub struct RevocationCheck {
-    clock: Arc<dyn Clock>,
+    clock: Arc<NodeClock>,
+    /// [`RevocationRecord::passed_time`] as of this process's start.
+    passed_time: Option<(i64, Instant)>,
     control: Control,
     mesh: Mesh,
     leader_contact: Mutex<LeaderContact>,
@@ -115,6 +118,7 @@ pub struct RevocationCheck {
 impl RevocationCheck {
     pub async fn start(
         platform: &Platform,
+        clock: Arc<NodeClock>,
         config: &NodeConfig,
         control: &Control,
         mesh: &Mesh,
@@ -126,7 +130,8 @@ impl RevocationCheck {
         let check = Arc::new(Self {
             control: control.clone(),
             mesh: mesh.clone(),
-            clock: platform.clock.clone(),
+            clock,
+            passed_time: record.passed_time.map(|time| (time, Instant::now())),
             leader_contact: Mutex::new(LeaderContact {
                 wall_time: record.leader_seen_at,
                 instant: Instant::now(),
@@ -189,11 +194,22 @@ impl RevocationCheck {
                 leader_seen_at: contact.wall_time,
                 isolated_run_time: contact.get_run_time(),
                 reported,
+                passed_time: self.get_passed_time(),
             };
             if let Err(error) = file.write_record(record).await {
                 tracing::warn!(%error, "cannot save the reported revocations");
             }
         }
+    }
+
+    fn get_passed_time(&self) -> Option<i64> {
+        let carried_time = self.passed_time.map(|(time, start)| time.saturating_add(start.elapsed().as_nanos() as i64));
+        self.clock.get_lower_bound().or(carried_time)
+    }
+
+    /// Returns the time by which credentials expire. It does not go back if the node restarts with a slow clock.
+    pub fn get_expiry_time(&self) -> i64 {
+        self.clock.get_wall_time().max(self.get_passed_time().unwrap_or(i64::MIN))
     }
 
     /// Returns for how long the node, running or not, has received no changes from a leader, unless it does now.

@@ -117,6 +117,8 @@ pub(super) struct Copies {
     directory: PathBuf,
     /// The heads of durable copies, until the control state has caught up with them.
     uncommitted_heads: Mutex<BTreeMap<Hash, AuditHead>>,
+    /// The heads of this node's chains up to which it may have the only copy, until they are committed.
+    single_copy_heads: Mutex<BTreeMap<Hash, AuditHead>>,
     /// Whether `uncommitted_heads` includes the files that earlier processes left.
     pub(super) are_heads_loaded: watch::Sender<bool>,
     /// Keeps a repair from replacing a file while it is appended to.
@@ -142,6 +144,7 @@ impl Copies {
             archive,
             directory,
             uncommitted_heads: Mutex::default(),
+            single_copy_heads: Mutex::default(),
             are_heads_loaded: watch::Sender::new(false),
             replacement_lock: Default::default(),
             append_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_APPENDS)),
@@ -244,8 +247,22 @@ impl Copies {
     }
 
     pub(super) fn list_uncommitted_heads(&self) -> Vec<AuditHead> {
+        self.remove_committed_heads(&self.uncommitted_heads)
+    }
+
+    pub(super) fn note_single_copy(&self, head: AuditHead) {
+        self.single_copy_heads.lock().insert(head.chain, head);
+    }
+
+    /// Returns `None` until the node has read the files that earlier processes left.
+    pub(super) fn list_single_copy_heads(&self) -> Option<Vec<AuditHead>> {
+        self.are_heads_loaded.borrow().then(|| self.remove_committed_heads(&self.single_copy_heads))
+    }
+
+    /// Returns the remaining heads.
+    fn remove_committed_heads(&self, heads: &Mutex<BTreeMap<Hash, AuditHead>>) -> Vec<AuditHead> {
         let committed = &self.control.get_state().access.audit_heads;
-        let mut heads = self.uncommitted_heads.lock();
+        let mut heads = heads.lock();
         heads.retain(|chain, head| {
             committed.get(chain).is_none_or(|committed| committed.entry_count < head.entry_count)
         });

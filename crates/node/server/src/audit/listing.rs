@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::chain::{Act, Entry};
 use super::copies::{CALL_TIMEOUT, Copies, ListUncommittedHeads};
+use super::gaps::{GAP_ACTION, Gap};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -51,7 +52,7 @@ impl AuditQuery {
     }
 }
 
-fn get_node_name(state: &ControlState, node: NodeId) -> String {
+pub(super) fn get_node_name(state: &ControlState, node: NodeId) -> String {
     state.nodes.get(node).map_or_else(|| node.to_string(), |node| node.name.clone())
 }
 
@@ -156,7 +157,7 @@ pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditLi
     let state = copies.control.get_state();
     problems.extend(list_lost_spans(&state, &query.times));
     let mut newest = BTreeMap::new();
-    let mut truncated = false;
+    let (mut gaps, mut truncated) = (BTreeSet::new(), false);
     for head in heads {
         if newest.len() >= query.limit && newest.first_key_value().is_none_or(|((time, _, _), _)| head.max_time < *time)
         {
@@ -176,14 +177,24 @@ pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditLi
                 verified.head.entry_count
             ));
         }
-        for (entry, hash) in verified.entries.into_iter().filter(|(entry, _)| query.is_match(entry.time, &entry.act)) {
-            newest.insert((entry.time, head.chain, entry.sequence), describe_entry(&state, head.chain, entry, hash));
+        for (entry, hash) in verified.entries {
+            if entry.act.action == GAP_ACTION {
+                gaps.extend(serde_json::from_value::<Gap>(entry.act.details).ok().map(|gap| (gap, entry.node)));
+            } else if query.is_match(entry.time, &entry.act) {
+                newest
+                    .insert((entry.time, head.chain, entry.sequence), describe_entry(&state, head.chain, entry, hash));
+            }
         }
         while newest.len() > query.limit {
             newest.pop_first();
             truncated = true;
         }
     }
+    gaps.retain(|(gap, _)| gap.from <= *query.times.end() && *query.times.start() <= gap.to);
+    problems.extend(gaps.into_iter().map(|(Gap { from, to }, node)| {
+        let (name, from, to) = (get_node_name(&state, node), format_time(from), format_time(to));
+        format!("{name} was unreachable and then lost its disk, so its entries from {from} to {to} may be missing")
+    }));
     let (entries, node) = (newest.into_values().collect(), get_node_name(&state, copies.control.get_node_id()));
     let mut list = AuditList { entries, truncated, problems, node, unreachable_nodes: Vec::new() };
     list.set_unreachable_nodes(unreachable_nodes.into_iter().map(|node| get_node_name(&state, node)).collect());

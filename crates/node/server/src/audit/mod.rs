@@ -8,6 +8,7 @@
 mod archived;
 mod chain;
 mod copies;
+mod gaps;
 mod listing;
 mod repair;
 mod writer;
@@ -26,6 +27,7 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) use archived::ArchivedLengths;
 pub use chain::Act;
 use copies::Copies;
+pub(crate) use gaps::mark_new_disk;
 pub use listing::AuditQuery;
 
 /// Acts that may wait for the disk; further ones are refused.
@@ -46,7 +48,24 @@ pub enum AuditError {
 
 struct QueuedAct {
     act: Act,
+    /// The time of the entry, unless it is the present.
+    time: Option<i64>,
     reply: oneshot::Sender<Result<(), AuditError>>,
+}
+
+async fn queue_act(queue: &mpsc::Sender<QueuedAct>, act: Act, time: Option<i64>) -> Result<(), AuditError> {
+    let (reply, result) = oneshot::channel();
+    queue.try_send(QueuedAct { act, time, reply }).map_err(|_| AuditError::Overloaded)?;
+    result.await.map_err(|_| AuditError::Overloaded)?
+}
+
+/// Where a node keeps its chains.
+pub(crate) struct AuditDirectory {
+    pub(crate) path: PathBuf,
+    /// The result of [`mark_new_disk`].
+    pub(crate) new_disk_marker: Option<PathBuf>,
+    /// When the node's process started.
+    pub(crate) opened_at: tokio::time::Instant,
 }
 
 /// A node's part of the audit log.
@@ -61,15 +80,22 @@ impl AuditLog {
         platform: Platform,
         mesh: Mesh,
         control: Control,
-        directory: PathBuf,
+        directory: AuditDirectory,
         archive: Option<Arc<EncryptedObjects>>,
         key: SigningKey,
         tasks: &TaskGroup,
     ) -> Self {
-        let copies = Copies::start(platform, mesh, control, directory, archive);
+        let copies = Copies::start(platform, mesh, control, directory.path, archive);
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_ACTS);
         tasks.spawn(writer::write_acts(copies.clone(), key, receiver));
-        tasks.spawn(repair::commit_heads(copies.clone()));
+        let (task_copies, task_queue) = (copies.clone(), queue.clone());
+        tasks.spawn(async move {
+            if let Some(marker) = directory.new_disk_marker {
+                gaps::check_new_disk(&task_copies, &task_queue, marker, directory.opened_at).await;
+            }
+            repair::commit_heads(task_copies).await;
+        });
+        tasks.spawn(gaps::observe_peers(copies.clone()));
         tasks.spawn(repair::restore_copies(copies.clone()));
         tasks.spawn(repair::verify_periodically(copies.clone()));
         Self { queue, copies }
@@ -83,9 +109,7 @@ impl AuditLog {
             act.details =
                 serde_json::json!({ "truncated": start, "sha256": cbb_crypto::sha256(&[details.as_bytes()]) });
         }
-        let (reply, result) = oneshot::channel();
-        self.queue.try_send(QueuedAct { act, reply }).map_err(|_| AuditError::Overloaded)?;
-        result.await.map_err(|_| AuditError::Overloaded)?
+        queue_act(&self.queue, act, None).await
     }
 
     /// Archives the entries that `state` has committed beyond `lengths`, and updates `lengths`.
@@ -113,7 +137,7 @@ impl AuditLog {
 
     /// Returns how many chains this node has yet to fetch, or `None` until it has checked them after its start.
     pub(crate) fn count_missing_chains(&self) -> Option<usize> {
-        *self.copies.missing_chain_count.lock()
+        self.copies.missing_chain_count.lock().filter(|_| *self.copies.are_heads_loaded.borrow())
     }
 
     /// Gathers, verifies and returns the entries that `query` selects.

@@ -30,7 +30,11 @@ pub(super) async fn commit_heads(copies: Arc<Copies>) {
             copies.control.get_state().access.audit_heads.get(&chain).map_or(0, |head| head.byte_count);
         if copies.get_local_length(chain).await > committed_length {
             let bytes = copies.read_local_copy(chain).await;
-            copies.note_durable_head(copies.verify_copy(chain, bytes, WorkClass::Reserved).await.head);
+            let head = copies.verify_copy(chain, bytes, WorkClass::Reserved).await.head;
+            if head.node == copies.control.get_node_id() {
+                copies.note_single_copy(head.clone());
+            }
+            copies.note_durable_head(head);
         }
     }
     copies.are_heads_loaded.send_replace(true);

@@ -103,7 +103,9 @@ impl OpenChain {
             }
         }
         let second_copy = writes.any(async |result| result.is_ok());
-        let _ = timeout(if has_live_peer { CALL_TIMEOUT } else { ISOLATED_TIMEOUT }, second_copy).await;
+        if timeout(if has_live_peer { CALL_TIMEOUT } else { ISOLATED_TIMEOUT }, second_copy).await != Ok(true) {
+            copies.note_single_copy(head);
+        }
         Ok(())
     }
 }
@@ -115,10 +117,10 @@ pub(super) async fn write_acts(copies: Arc<Copies>, key: SigningKey, mut queue: 
         if chain.has_local_error.load(Ordering::Relaxed) || chain.contents.lock().bytes.len() > MAX_CHAIN_BYTES {
             chain = OpenChain::new(&copies);
         }
-        let (time, mut replies) = (copies.platform.clock.get_wall_time(), Vec::new());
-        for QueuedAct { act, reply } in batch.drain(..) {
+        let (now, mut replies) = (copies.platform.clock.get_wall_time(), Vec::new());
+        for QueuedAct { act, time, reply } in batch.drain(..) {
             let ChainContents { head, bytes } = &mut *chain.contents.lock();
-            append_entry(bytes, head, &key, time, act);
+            append_entry(bytes, head, &key, time.unwrap_or(now), act);
             replies.push(reply);
         }
         let result = chain.store_copies(&copies).await;
