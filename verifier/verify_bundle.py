@@ -2119,6 +2119,12 @@ def find_retained_entries(robot: Robot, header: Header) -> list[Entry]:
     return [*context, *list_latest(earlier)]
 
 
+def is_omitted(token: Token, header: Header) -> bool:
+    sequences = header.omitted_targets.get(token.chain, [])
+    index = bisect.bisect_left(sequences, token.sequence)
+    return sequences[index : index + 1] == [token.sequence]
+
+
 def list_events(robots: list[Robot], header: Header) -> tuple[set[Entry], set[Entry]]:
     """Return the result and the context, and mark the accountable robots."""
     selection = header.selection
@@ -2144,6 +2150,9 @@ def list_events(robots: list[Robot], header: Header) -> tuple[set[Entry], set[En
             entry.are_citations_followed = True
         targets = resolve_citations(citing, entries) - result - context
         targets = {entry for entry in targets if is_listable_type(entry, selection)}
+        targets = {
+            e for e in targets if header.version < 3 or not is_omitted(e.get_token(), header)
+        }
         context |= targets
         citing = set(context) if round_index == 0 else targets
     return result, context
@@ -2166,9 +2175,7 @@ def classify_unresolved(citing: Entry, token: Token, cited: Robot | None, header
         index = bisect.bisect_left(branch.entries, token.sequence, key=lambda entry: entry.sequence)
         if any(entry.sequence == token.sequence for entry in branch.entries[index : index + 1]):
             return "mismatch" if header.is_fork_absence_confirmed else "unchecked"
-    sequences = header.omitted_targets.get(token.chain, [])
-    index = bisect.bisect_left(sequences, token.sequence)
-    if sequences[index : index + 1] == [token.sequence]:
+    if is_omitted(token, header):
         return "omitted"
     if is_expired:
         return "expired"

@@ -62,6 +62,13 @@ impl ClockPolicy {
         i64::try_from(bound).unwrap_or(i64::MAX)
     }
 
+    /// Returns the bounds that the round trip of `anchor` gives at monotonic time `to`.
+    pub fn carry_round_trip(&self, anchor: &AnchorSummary, to: i64) -> Interval {
+        let [reply, request] = [anchor.reply_monotonic_time, anchor.request_monotonic_time]
+            .map(|from| self.carry(anchor.node_time.into(), to_signed_time(from), to));
+        Interval::new(reply.earliest, request.latest)
+    }
+
     /// Returns the bounds at monotonic time `to`, given `interval` at monotonic time `from`.
     pub fn carry(&self, interval: Interval, from: i64, to: i64) -> Interval {
         let elapsed = to.saturating_sub(from);

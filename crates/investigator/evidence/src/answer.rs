@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use cbb_causality::{Dependency, DependencySource, Track, sort_causally};
+use cbb_causality::{Dependency, Track, sort_causally};
 use cbb_spill::SpillVec;
 
 use crate::citation::TrackTable;
@@ -11,8 +11,8 @@ use crate::listing::{Listing, Listings};
 use crate::payload::TrackPayloads;
 use crate::streamed_citation::list_streamed_entries;
 use crate::{
-    AnswerSummary, DecodeOptions, DecodedRobot, Event, EventId, Evidence, EvidenceError, EvidenceHeader, Executor,
-    PayloadReader, Relation, Selection,
+    AnswerSummary, BundleVersion, DecodeOptions, DecodedRobot, Event, EventId, Evidence, EvidenceError, EvidenceHeader,
+    Executor, PayloadReader, Relation, Selection,
 };
 
 /// The causally ordered events of a selection, with everything that was loaded to order them.
@@ -23,10 +23,10 @@ pub struct Answer {
     pub(crate) robots: Vec<DecodedRobot>,
     pub(crate) table: TrackTable,
     pub(crate) listings: Listings,
-    /// One element per track.
-    dependencies: Vec<SpillVec<Dependency>>,
+    /// The edges between all loaded entries. One element per track.
+    dependencies: OnceLock<Vec<SpillVec<Dependency>>>,
     /// Every loaded entry, in causal order.
-    loaded: SpillVec<EventId>,
+    loaded: OnceLock<SpillVec<EventId>>,
     /// The listed entries, in causal order.
     listed: SpillVec<EventId>,
     pub(crate) summary: AnswerSummary,
@@ -51,11 +51,17 @@ pub fn evaluate(evidence: Evidence, options: DecodeOptions, executor: &impl Exec
 /// Resolves citations across `robots`, which were decoded with `header`, and orders their entries.
 pub fn assemble(header: EvidenceHeader, robots: Vec<DecodedRobot>) -> Result<Answer, EvidenceError> {
     let mut answer = assemble_unordered(header, robots)?;
-    let (robots, table, listings) = (&answer.robots, &answer.table, &answer.listings);
-    answer.dependencies = (0..table.get_track_count()).map(|track| list_dependencies(robots, table, track)).collect();
-    let order = sort_causally(&list_tracks(robots, &answer.dependencies));
-    answer.listed = order.nodes.iter().copied().filter(|&id| listings.get(id) != Listing::Omitted).collect();
-    (answer.loaded, answer.summary.is_order_confirmed) = (order.nodes, order.conflicts.is_empty());
+    let selection = &answer.header.selection;
+    let is_listed = |id| answer.listings.get(id) != Listing::Omitted;
+    // Without a type filter, the system entries in the window are certainly loaded, and link the events.
+    let is_member = |id| {
+        answer.header.version < BundleVersion::V3
+            || is_listed(id)
+            || (selection.types.is_empty() && answer.is_in_selected_window(id))
+    };
+    let order = answer.sort_members(is_member, selection.window());
+    answer.listed = order.nodes.iter().copied().filter(|&id| is_listed(id)).collect();
+    (answer.loaded, answer.summary.is_order_confirmed) = (OnceLock::new(), order.conflicts.is_empty());
     Ok(answer)
 }
 
@@ -69,10 +75,8 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
     let table = TrackTable::new(&robots)?;
     let listings = Listings::new(&header, &robots, &table);
     let [streamed_event_count, streamed_context_count] = list_streamed_entries(&mut robots, &table, &listings);
-    let summary = AnswerSummary {
-        omitted_context_count: listings.count_omitted_targets(&header.omitted_targets),
-        ..AnswerSummary::new(&header, &robots)
-    };
+    let summary =
+        AnswerSummary { omitted_context_count: listings.omitted_count, ..AnswerSummary::new(&header, &robots) };
     let (dependencies, loaded, listed, excerpted_robots) = Default::default();
     let payloads = (0..table.get_track_count()).map(|_| Mutex::default()).collect();
     let mut answer = Answer {
@@ -92,8 +96,9 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
     for step in answer.check_path()? {
         answer.listings.set(step, Listing::Result);
     }
-    answer.loaded = (0..answer.robots.len()).flat_map(|robot_index| answer.list_entry_ids(robot_index)).collect();
-    answer.listed = answer.loaded.iter().copied().filter(|&id| answer.listings.get(id) != Listing::Omitted).collect();
+    let loaded = SpillVec::from_iter((0..answer.robots.len()).flat_map(|index| answer.list_entry_ids(index)));
+    answer.listed = loaded.iter().copied().filter(|&id| answer.listings.get(id) != Listing::Omitted).collect();
+    answer.loaded = loaded.into();
     answer.summary.event_count = answer.listings.count(Listing::Result);
     answer.summary.context_count = answer.listed.len() - answer.summary.event_count;
     answer.summary.event_count += streamed_event_count;
@@ -101,50 +106,28 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
     Ok(answer)
 }
 
-fn list_tracks<'a>(robots: &'a [DecodedRobot], dependencies: &'a [SpillVec<Dependency>]) -> Vec<Track<'a>> {
-    let branches = robots.iter().flat_map(|robot| &robot.branches).zip(dependencies);
-    branches
-        .map(|(branch, dependencies)| Track { entries: &branch.entries, times: &branch.timeline.times, dependencies })
-        .collect()
-}
-
-/// Returns the edges into the entries of `track`, and the points at which omitted entries precede them.
-fn list_dependencies(robots: &[DecodedRobot], table: &TrackTable, track: u32) -> SpillVec<Dependency> {
-    let (robot_index, branch_index) = table.get_indexes(track);
-    let (robot, branch) = table.get_branch(robots, track);
-    let mut dependencies = SpillVec::new();
-    if let Some(parent) = branch.parent {
-        let parent = EventId { track: table.get_track(robot_index, parent.branch), index: parent.index as u32 };
-        dependencies.push(Dependency { index: 0, source: DependencySource::Predecessor(parent) });
-    }
-    // The entries that a selected robot omits are those outside the window. The same time bounds
-    // that put them there also decide what can precede them.
-    let trusts_wall_clock = robot.is_selected();
-    let entries = (0..).zip(&branch.entries);
-    for (index, entry) in entries.filter(|&(index, it)| !branch.follows_predecessor(index as usize) && it.sequence > 0)
-    {
-        dependencies.push(Dependency {
-            index,
-            source: DependencySource::Omitted { hlc: entry.hlc.saturating_sub(1), trusts_wall_clock },
-        });
-    }
-    for citation in &robot.indexes[branch_index].citations {
-        let source = match table.resolve(robots, &citation.token).target {
-            Some(target) => DependencySource::Citation(target),
-            // Even if loaded entries contradict the token, its target can be on an omitted branch.
-            None => {
-                // A forged `hlc` must not make the entry wait for its own descendants.
-                let hlc = citation.token.hlc.min(branch.entries[citation.index as usize].hlc.saturating_sub(1));
-                DependencySource::Omitted { hlc, trusts_wall_clock: false }
-            }
-        };
-        dependencies.push(Dependency { index: citation.index, source });
-    }
-    dependencies.sort_by_key(|dependency| dependency.index);
-    dependencies
-}
-
 impl Answer {
+    /// Returns the graph of all loaded entries.
+    fn list_tracks(&self) -> Vec<Track<'_>> {
+        let branches = self.robots.iter().flat_map(|robot| &robot.branches);
+        let dependencies = self.dependencies.get_or_init(|| {
+            let tracks = (0..).zip(branches.clone().map(|branch| 0..branch.entries.len() as u32));
+            tracks.map(|(track, indexes)| self.list_dependencies(track, indexes, |id| Some((id, true)))).collect()
+        });
+        (branches.zip(dependencies))
+            .map(|(branch, dependencies)| Track {
+                entries: &branch.entries,
+                times: &branch.timeline.times,
+                dependencies,
+            })
+            .collect()
+    }
+
+    fn is_in_selected_window(&self, id: EventId) -> bool {
+        let (robot, branch) = self.table.get_branch(&self.robots, id.track);
+        robot.is_in_selected_window(&self.header, branch, id.index as usize)
+    }
+
     /// Applies a change of context entries to [`Listing::Omitted`].
     pub(crate) fn remove_omitted_events(&mut self) {
         let listed_count = self.listed.len();
@@ -196,7 +179,8 @@ impl Answer {
 
     /// Returns every loaded entry in causal order, also system entries and filtered ones.
     pub fn loaded_events(&self) -> impl DoubleEndedIterator<Item = Event<'_>> + ExactSizeIterator {
-        self.loaded.iter().map(|&id| self.get_event_by_id(id))
+        let ids = self.loaded.get_or_init(|| sort_causally(&self.list_tracks()).nodes);
+        ids.iter().map(|&id| self.get_event_by_id(id))
     }
 
     /// Returns the listed events chain by chain, which reads memory in order.
@@ -228,13 +212,12 @@ impl Answer {
 
     /// Returns how `first` relates to `second`, along the loaded edges.
     pub fn relate(&self, first: EventId, second: EventId) -> Relation {
-        cbb_causality::relate(&list_tracks(&self.robots, &self.dependencies), first, second)
+        cbb_causality::relate(&self.list_tracks(), first, second)
     }
 
     /// As [`cbb_causality::visit_ancestors`], for the loaded entries.
     pub fn visit_ancestors<'a>(&'a self, id: EventId, mut visit: impl FnMut(Event<'a>) -> bool) {
-        let tracks = list_tracks(&self.robots, &self.dependencies);
-        cbb_causality::visit_ancestors(&tracks, id, |id| visit(self.get_event_by_id(id)));
+        cbb_causality::visit_ancestors(&self.list_tracks(), id, |id| visit(self.get_event_by_id(id)));
     }
 
     /// Notes that the targets of the citations of `ids` were looked up, so that a missing one is
@@ -245,6 +228,11 @@ impl Answer {
                 self.listings.set(id, Listing::Context);
             }
         }
+    }
+
+    /// Lists `ids` as context whose targets were not looked up.
+    pub fn mark_as_outer_context(&mut self, ids: &[EventId]) {
+        ids.iter().for_each(|&id| self.listings.set(id, Listing::OuterContext));
     }
 
     /// Returns a reader of payloads. Use one per thread.

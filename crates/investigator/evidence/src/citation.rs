@@ -54,7 +54,7 @@ pub struct EventCitation<'a> {
     pub token: &'a Token,
     /// What is known of the target.
     pub status: CitationStatus,
-    /// The target, if the citation is resolved and the target is not among the [`OmittedTargets`].
+    /// The entry that matches the token, if it is loaded.
     pub target: Option<EventId>,
 }
 
@@ -94,10 +94,10 @@ impl OmittedTargets {
         listed.dedup();
     }
 
-    /// Removes the entry at `sequence` of `chain`, if it was added.
-    pub fn remove(&mut self, chain: &ChainId, sequence: u64) {
+    /// Removes the entries at the ascending `sequences` of `chain`.
+    pub fn remove(&mut self, chain: &ChainId, sequences: &[u64]) {
         let Some(listed) = self.0.get_mut(chain) else { return };
-        listed.retain(|&other| other != sequence);
+        listed.retain(|sequence| sequences.binary_search(sequence).is_err());
         if listed.is_empty() {
             self.0.remove(chain);
         }

@@ -278,16 +278,14 @@ impl Assessor<'_> {
     }
 }
 
-/// Returns the weaker basis of the two ends of the run that spans `window`.
+/// Returns the weaker basis of the two entries that bracket `window`.
 fn get_bracket_basis(entries: &[ChainEntry], times: &[EntryTime], window: Window) -> TimeBasis {
     let range = find_presence_range(times, window);
     if range.end >= entries.len() {
         return TimeBasis::Proven;
     }
-    let run_start = entries[..=range.start].iter().rposition(|entry| !entry.is_linked).unwrap_or(0);
-    let run_end = range.end + entries[range.end + 1..].iter().take_while(|entry| entry.is_linked).count();
-    let is_start_proven = entries[run_start].sequence == 0 || times[run_start].proven.is_before(window);
+    let is_start_proven = entries[range.start].sequence == 0 || times[range.start].proven.is_before(window);
     let start_basis = if is_start_proven { TimeBasis::Proven } else { times[range.start].basis };
-    let end_basis = if times[run_end].proven.is_after(window) { TimeBasis::Proven } else { times[range.end].basis };
+    let end_basis = if times[range.end].proven.is_after(window) { TimeBasis::Proven } else { times[range.end].basis };
     start_basis.max(end_basis)
 }

@@ -245,15 +245,18 @@ impl<'a> Event<'a> {
         Some(Self::new(self.answer, id))
     }
 
-    /// Returns the time from the target of `citation` to this entry, if that target is loaded and not hidden.
+    /// Returns the time from the target of `citation` to this entry, if that target was read for it and is not hidden.
     pub fn compute_delay(&self, citation: &EventCitation<'_>) -> Option<Delay> {
         let target = Some(Self::new(self.answer, citation.target?)).filter(|target| !target.is_hidden())?;
+        let is_omitted = !target.is_listed() && self.answer.header.omitted_targets.contains(citation.token);
         Delay::new(target.interval(), self.interval())
+            .filter(|_| citation.status == CitationStatus::Resolved && !is_omitted)
     }
 
     /// The citations, each with the status of its target.
     pub fn citations(&self) -> impl ExactSizeIterator<Item = EventCitation<'a>> + use<'a> {
         let answer = self.answer;
+        let is_outermost = answer.listings.get(self.id) == Listing::OuterContext;
         let were_targets_looked_up = match answer.listings.get(self.id) {
             Listing::Result => answer.header.context_depth > 0,
             listing => listing == Listing::Context,
@@ -262,6 +265,10 @@ impl<'a> Event<'a> {
             let mut resolved = answer.table.resolve(&answer.robots, token);
             // A token that loaded entries contradict can still match an entry of another branch.
             if resolved.target.is_none() && !were_targets_looked_up {
+                resolved.status = CitationStatus::Unchecked;
+            }
+            // Whether an unlisted target is loaded depends on the tier.
+            if is_outermost && resolved.target.is_some_and(|id| answer.listings.get(id) == Listing::Omitted) {
                 resolved.status = CitationStatus::Unchecked;
             }
             if resolved.status.is_target_absent() && answer.header.omitted_targets.contains(token) {

@@ -10,7 +10,7 @@ use crate::citation::TrackTable;
 use crate::entry_table::LoadedEntry;
 use crate::robot::IndexedCitation;
 use crate::streamed_citation::StreamedTargets;
-use crate::{CitedEntry, DecodedRobot, EventId, EvidenceError, EvidenceHeader, OmittedTargets};
+use crate::{BundleVersion, CitedEntry, DecodedRobot, EventId, EvidenceError, EvidenceHeader};
 
 /// The role of a loaded entry in an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,16 +29,19 @@ pub(crate) enum Listing {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Listings {
     tracks: Vec<SpillVec<Listing>>,
-    /// The tokens within the context depth whose target is not loaded, and whether an urgent entry holds each.
-    missing_targets: SpillVec<(Token, bool)>,
+    /// The tokens within the context depth whose target needs a read of its own, and whether an urgent entry holds each.
+    /// Whether that target happens to be loaded already makes no difference.
+    outside_targets: SpillVec<(Token, bool)>,
     /// The tokens within the context depth that loaded entries contradict.
     contradicted_tokens: SpillVec<Token>,
+    /// The number of citations within the context depth whose target is among the omitted ones, and is not listed.
+    pub omitted_count: usize,
     pub streamed: StreamedTargets,
 }
 
-/// Tokens whose targets are not loaded. Each list is sorted and has no duplicates.
+/// Tokens whose targets are not among the window's entries or the retained ones. Each list is sorted and has no duplicates.
 #[derive(Clone, Debug, Default)]
-pub struct MissingTargets {
+pub struct ContextTargets {
     /// Those cited within the context depth.
     pub cited: Vec<CitedEntry>,
     /// The part of `cited` that urgent entries hold.
@@ -51,32 +54,38 @@ pub struct MissingTargets {
 /// Returns the tokens whose targets the evidence should also hold.
 ///
 /// Adding their segments can make more tokens needed, so repeat until no new token is returned.
-pub fn list_missing_targets(
+pub fn list_context_targets(
     header: &EvidenceHeader,
     robots: &[DecodedRobot],
     digest_secret: u64,
-) -> Result<MissingTargets, EvidenceError> {
+) -> Result<ContextTargets, EvidenceError> {
     let table = TrackTable::new(robots)?;
-    let Listings { missing_targets, contradicted_tokens: mut tokens, streamed, .. } =
+    let Listings { outside_targets, contradicted_tokens: mut tokens, streamed, .. } =
         Listings::new(header, robots, &table);
     for robot in robots {
         for (branch, index) in robot.branches.iter().zip(&robot.indexes) {
             let is_needed = |citation: &&IndexedCitation| {
                 citation.is_unmerged
                     && branch.timeline.times[citation.index as usize].interval.overlaps(header.selection.window())
-                    && table.resolve(robots, &citation.token).target.is_none()
+                    && !(table.resolve(robots, &citation.token).target)
+                        .is_some_and(|id| is_in_selected_window(header, robots, &table, id))
             };
             tokens.extend(index.citations.iter().filter(is_needed).map(|citation| citation.token));
         }
     }
     let shorten = |token: &Token| CitedEntry::new(token, digest_secret);
     let StreamedTargets { mut missing, contradicted, .. } = streamed;
-    missing.extend(missing_targets.iter().map(|(token, is_urgent)| (shorten(token), *is_urgent)));
-    Ok(MissingTargets {
+    missing.extend(outside_targets.iter().map(|(token, is_urgent)| (shorten(token), *is_urgent)));
+    Ok(ContextTargets {
         cited: sort_entries(missing.iter().map(|(entry, _)| *entry)),
         cited_by_urgent: sort_entries(missing.iter().filter(|(_, is_urgent)| *is_urgent).map(|(entry, _)| *entry)),
         required: sort_entries(tokens.iter().map(shorten).chain(contradicted.into_iter().map(|(_, entry)| entry))),
     })
+}
+
+fn is_in_selected_window(header: &EvidenceHeader, robots: &[DecodedRobot], table: &TrackTable, id: EventId) -> bool {
+    let (robot, branch) = table.get_branch(robots, id.track);
+    robot.is_in_selected_window(header, branch, id.index as usize)
 }
 
 fn sort_entries(entries: impl Iterator<Item = CitedEntry>) -> Vec<CitedEntry> {
@@ -88,12 +97,13 @@ fn sort_entries(entries: impl Iterator<Item = CitedEntry>) -> Vec<CitedEntry> {
 
 impl Listings {
     pub fn new(header: &EvidenceHeader, robots: &[DecodedRobot], table: &TrackTable) -> Self {
-        let mut builder = Builder { header, robots, table, listings: Self::default(), frontier: SpillVec::new() };
+        let (listings, frontier, retained) = Default::default();
+        let mut builder = Builder { header, robots, table, listings, frontier, retained };
         builder.list_results();
         let mut citations = builder.list_result_citations();
         builder.list_retained();
-        builder.listings.streamed = StreamedTargets::new(robots, table);
-        builder.listings.streamed.loaded.clone().into_iter().for_each(|id| builder.add_context(id));
+        builder.retained = builder.frontier.iter().copied().collect();
+        builder.list_streamed_targets();
         for depth in 1..=header.context_depth {
             builder.list_targets(&citations);
             citations.clear();
@@ -109,16 +119,6 @@ impl Listings {
     /// Returns the number of entries that have `listing`.
     pub fn count(&self, listing: Listing) -> usize {
         self.tracks.iter().map(|track| track.iter().filter(|&&other| other == listing).count()).sum()
-    }
-
-    /// Returns the number of citations within the context depth whose target is among `omitted`.
-    pub fn count_omitted_targets(&self, omitted: &OmittedTargets) -> usize {
-        let chains = BTreeMap::from_iter(omitted.iter().map(|(chain, it)| (CitedEntry::get_chain_prefix(chain), it)));
-        let is_omitted = |cited: &CitedEntry| {
-            chains.get(&cited.chain_prefix).is_some_and(|sequences| sequences.binary_search(&cited.sequence).is_ok())
-        };
-        self.missing_targets.iter().filter(|(token, _)| omitted.contains(token)).count()
-            + self.streamed.missing.iter().filter(|(cited, _)| is_omitted(cited)).count()
     }
 
     #[inline]
@@ -138,6 +138,8 @@ struct Builder<'a> {
     listings: Listings,
     /// The context entries that the last step added.
     frontier: SpillVec<EventId>,
+    /// The retained context.
+    retained: BTreeSet<EventId>,
 }
 
 impl<'a> Builder<'a> {
@@ -190,17 +192,49 @@ impl<'a> Builder<'a> {
         })
     }
 
+    fn list_streamed_targets(&mut self) {
+        self.listings.streamed = StreamedTargets::new(self.robots, self.table);
+        let omitted = self.header.omitted_targets.iter();
+        let omitted = BTreeMap::from_iter(omitted.map(|(chain, it)| (CitedEntry::get_chain_prefix(chain), it)));
+        let is_omitted = |(cited, _): &&(CitedEntry, bool)| {
+            omitted.get(&cited.chain_prefix).is_some_and(|sequences| sequences.binary_search(&cited.sequence).is_ok())
+        };
+        self.listings.omitted_count += self.listings.streamed.missing.iter().filter(is_omitted).count();
+        for (id, is_urgent) in self.listings.streamed.loaded.clone() {
+            let (robot, branch) = self.table.get_branch(self.robots, id.track);
+            self.add_target(id, robot.get_token(branch.locations[id.index as usize]), is_urgent);
+        }
+    }
+
     fn list_targets(&mut self, citations: &[&IndexedCitation]) {
-        for citation in citations {
-            let resolved = self.table.resolve(self.robots, &citation.token);
+        for &&IndexedCitation { token, is_urgent, .. } in citations {
+            let resolved = self.table.resolve(self.robots, &token);
             match resolved.target {
-                Some(target) => self.add_context(target),
-                None if self.add_if_streamed(&citation.token) => {}
-                None if resolved.status.is_target_absent() => {
-                    self.listings.missing_targets.push((citation.token, citation.is_urgent))
+                Some(target) => self.add_target(target, token, is_urgent),
+                None if self.add_if_streamed(&token) => {}
+                None => {
+                    self.listings.outside_targets.push((token, is_urgent));
+                    match resolved.status.is_target_absent() {
+                        true => {
+                            self.listings.omitted_count += usize::from(self.header.omitted_targets.contains(&token))
+                        }
+                        false => self.listings.contradicted_tokens.push(token),
+                    }
                 }
-                None => self.listings.contradicted_tokens.push(citation.token),
             }
+        }
+    }
+
+    /// Lists the loaded target `id` of `token`, unless it is omitted.
+    fn add_target(&mut self, id: EventId, token: Token, is_urgent: bool) {
+        let is_always_loaded = self.listings.get(id) == Listing::Result
+            || self.retained.contains(&id)
+            || is_in_selected_window(self.header, self.robots, self.table, id);
+        self.listings.outside_targets.extend((!is_always_loaded).then_some((token, is_urgent)));
+        if self.header.version >= BundleVersion::V3 && self.header.omitted_targets.contains(&token) {
+            self.listings.omitted_count += usize::from(self.listings.get(id) == Listing::Omitted);
+        } else {
+            self.add_context(id);
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_format::NameHash;
 
-use crate::{CitedEntry, DecodedRobot};
+use crate::{CitedEntry, DecodedRobot, EvidenceHeader};
 
 /// A type is rare if at most one in this many of a robot's entries has it.
 const MIN_RARITY: u64 = 250;
@@ -25,7 +25,7 @@ where
 }
 
 /// Returns the tokens that the selected robots' events of a rare type cite, in ascending order.
-pub fn list_rare_citations(robots: &[DecodedRobot], digest_secret: u64) -> Vec<CitedEntry> {
+pub fn list_rare_citations(header: &EvidenceHeader, robots: &[DecodedRobot], digest_secret: u64) -> Vec<CitedEntry> {
     let mut cited = Vec::new();
     for robot in robots.iter().filter(|robot| robot.is_selected()) {
         cited.extend(robot.get_streamed().iter().flat_map(|streamed| &streamed.rare_citations));
@@ -35,7 +35,9 @@ pub fn list_rare_citations(robots: &[DecodedRobot], digest_secret: u64) -> Vec<C
             let rare_types = match robot.get_streamed() {
                 Some(streamed) => streamed.rare_types.clone(),
                 None => {
-                    find_rare_types((0..branch.entries.len()).map(|it| [get_type(it)]), branch.entries.len() as u64)
+                    let indexes =
+                        (0..branch.entries.len()).filter(|&it| robot.is_in_selected_window(header, branch, it));
+                    find_rare_types(indexes.clone().map(|it| [get_type(it)]), indexes.count() as u64)
                 }
             };
             let is_rare =

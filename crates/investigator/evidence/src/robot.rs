@@ -260,6 +260,25 @@ impl DecodedRobot {
             + self.get_streamed().map_or(0, |streamed| streamed.event_count)
     }
 
+    /// Returns whether the robot is selected, and the entry at `index` of `branch` overlaps the window. Every route reads
+    /// such an entry, unless it is skipped or streamed.
+    pub(crate) fn is_in_selected_window(&self, header: &EvidenceHeader, branch: &Branch, index: usize) -> bool {
+        self.is_selected() && branch.timeline.times[index].interval.overlaps(header.selection.window())
+    }
+
+    /// Returns the number of such entries, with the skipped and the streamed ones.
+    pub fn count_window_entries(&self, header: &EvidenceHeader) -> u64 {
+        let count_entries = |branch: &Branch| {
+            let indexes = (0..branch.entries.len()).filter(|&index| self.is_in_selected_window(header, branch, index));
+            let get_distance = |index: usize| match &branch.entries[..=index] {
+                [.., previous, entry] if entry.is_linked => entry.sequence - previous.sequence,
+                _ => 1,
+            };
+            indexes.map(get_distance).sum::<u64>()
+        };
+        self.branches.iter().map(count_entries).sum()
+    }
+
     /// Returns whether the anchors of a loaded boot contradict each other. Its intervals are then
     /// the proven bounds, which can be wider than the summaries suggested.
     pub fn has_clock_anomaly(&self) -> bool {

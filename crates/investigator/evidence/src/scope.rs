@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use cbb_format::FindingKind;
 use cbb_format::system::is_redactable_type;
 
-use crate::listing::Listing;
+use crate::citation::TrackTable;
+use crate::listing::{Listing, Listings};
 use crate::{Answer, DecodedRobot, Event, EvidenceError, EvidenceHeader, FindingRecord, Interval, Reason, Window};
 use crate::{EventId, RobotRecord};
 
@@ -76,6 +77,26 @@ impl SiteScope {
         let mut times = robot.branches.iter().flat_map(|branch| &branch.timeline.times);
         !self.covers(&robot.record, Interval::UNBOUNDED)
             && times.any(|time| !self.overlaps(&robot.record, time.interval))
+    }
+
+    /// Returns whether an entry that an answer of `robots` lists is outside the scope.
+    pub fn excludes_any_listed_entry(
+        &self,
+        header: &EvidenceHeader,
+        robots: &[DecodedRobot],
+    ) -> Result<bool, EvidenceError> {
+        if !robots.iter().any(|robot| self.excludes_any_entry(robot)) {
+            return Ok(false);
+        }
+        let table = TrackTable::new(robots)?;
+        let listings = Listings::new(header, robots, &table);
+        Ok((0..table.get_track_count()).any(|track| {
+            let (robot, branch) = table.get_branch(robots, track);
+            (0..).zip(&branch.timeline.times).any(|(index, time)| {
+                listings.get(EventId { track, index }) != Listing::Omitted
+                    && !self.overlaps(&robot.record, time.interval)
+            })
+        }))
     }
 
     /// Assembles the answer that a caller with this scope may see, in any encoding.
@@ -160,7 +181,7 @@ impl SiteScope {
         }
         let citing = (0..is_outside.len()).flat_map(list_events).filter(is_readable);
         let cited = citing.flat_map(|event| event.citations()).filter_map(|citation| citation.target);
-        let cited: BTreeSet<EventId> = cited.chain(answer.listings.streamed.loaded.iter().copied()).collect();
+        let cited: BTreeSet<EventId> = cited.chain(answer.listings.streamed.loaded.iter().map(|(id, _)| *id)).collect();
         let withheld = outside.iter().filter(|event| is_redactable_type(event.event_type())).map(Event::id).collect();
         let hidden = Vec::from_iter(outside.iter().map(Event::id).filter(|id| !cited.contains(id)));
 

@@ -211,7 +211,7 @@ impl StreamPlanner {
         Some(entries)
     }
 
-    /// Returns the regular records beyond the nearest pose on each side of the window, except the nearest anchor.
+    /// Returns the regular records beyond the nearest pose on each side of the window, except those with an anchor.
     /// The index has only blocks of records, so it names seconds more than the window needs.
     fn list_unneeded_entries(&self) -> SequenceSet {
         let (window, count) = (self.criteria.window, self.records.len());
@@ -230,10 +230,7 @@ impl StreamPlanner {
             };
             let run = &side[..side.len().min(1 + side.array_windows().take_while(|pair| is_regular(pair)).count())];
             let bracket = run.iter().position(|&index| get_summary(index).bounds.is_some()).unwrap_or(0);
-            let Some(&anchor) = run.iter().skip(bracket).find(|&&index| !get_summary(index).anchors.is_empty()) else {
-                continue;
-            };
-            let indexes = run[bracket + 1..].iter().filter(|&&index| index != anchor);
+            let indexes = run.iter().skip(bracket + 1).filter(|&&index| get_summary(index).anchors.is_empty());
             unneeded.extend(indexes.map(|&index| get_summary(index).range.sequences));
         }
         unneeded.into()

@@ -51,8 +51,8 @@ impl From<CitationDigest> for CitedEntry {
 /// What the evidence has of the entries that its streamed entries cite.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct StreamedTargets {
-    /// Those among the decoded entries.
-    pub loaded: Vec<EventId>,
+    /// Those among the decoded entries, and whether an urgent entry cites each.
+    pub loaded: Vec<(EventId, bool)>,
     /// The robot index and the sequence of those that are streamed and unlisted.
     pub unlisted: Vec<(usize, u64)>,
     /// Those that the decoded entries of the robot at an index contradict.
@@ -89,10 +89,12 @@ impl StreamedTargets {
                             || next_boot.is_some_and(|it| it.sequence <= cited.sequence)
                     });
                     match target {
-                        Some(id) => targets.loaded.push(id),
+                        Some(id) => targets.loaded.push((id, is_urgent)),
                         None if targets.add_if_streamed(robot_index, robot, chain, cited.sequence) => {}
-                        None if is_contradicted => targets.contradicted.push((robot_index, cited)),
-                        None => targets.missing.push((cited, is_urgent)),
+                        None => {
+                            targets.contradicted.extend(is_contradicted.then_some((robot_index, cited)));
+                            targets.missing.push((cited, is_urgent));
+                        }
                     }
                 }
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_causality::Presence;
+use cbb_causality::{Presence, Window};
 use cbb_format::{ChainId, FindingKind};
 use serde::{Serialize, Serializer};
 
@@ -122,7 +122,7 @@ impl AnswerSummary {
             summary.incomplete.extend_from_slice(&coverage.missing);
             let findings = robot.findings.iter().filter(|it| it.kind != FindingKind::RetainedUnconfirmed);
             summary.findings.extend(findings.cloned().chain(robot.list_unconfirmed_retained(header)));
-            summary.findings.extend(list_new_findings(robot));
+            summary.findings.extend(list_new_findings(robot, header.selection.window()));
         }
         // A finding about a citation is in the evidence of both of its robots.
         let mut finding_ids = BTreeSet::new();
@@ -132,8 +132,8 @@ impl AnswerSummary {
     }
 }
 
-/// Returns the forks and clock anomalies in the loaded entries that no durable finding reports.
-fn list_new_findings(robot: &DecodedRobot) -> Vec<FindingRecord> {
+/// Returns the forks in the loaded entries, and the clock anomalies in `window`, that no durable finding reports.
+fn list_new_findings(robot: &DecodedRobot, window: Window) -> Vec<FindingRecord> {
     let create_finding = |kind, chain: ChainId, first, last, detail: &str| FindingRecord {
         id: None,
         kind,
@@ -154,9 +154,11 @@ fn list_new_findings(robot: &DecodedRobot) -> Vec<FindingRecord> {
     }
     for branch in &robot.branches {
         for anomaly in &branch.timeline.anomalies {
-            let detail = anomaly.cause.describe();
-            let [first, last] =
-                [anomaly.indexes.start, anomaly.indexes.end - 1].map(|index| branch.entries[index].sequence);
+            let indexes =
+                anomaly.indexes.clone().filter(|&index| branch.timeline.times[index].interval.overlaps(window));
+            let mut sequences = indexes.map(|index| branch.entries[index].sequence);
+            let Some(first) = sequences.next() else { continue };
+            let (last, detail) = (sequences.next_back().unwrap_or(first), anomaly.cause.describe());
             findings.push(create_finding(FindingKind::ClockAnomaly, branch.chain, first, last, detail));
         }
     }

@@ -81,7 +81,7 @@ impl Session {
         let absent_types = loader.inspect_robots(move |_, robots| selection.list_absent_types(robots)).await;
         let unknown_types = self.list_names_unknown_everywhere(sites, NameField::Type, absent_types).await?;
         Arc::make_mut(&mut loader.header).unknown_types.clone_from(&unknown_types);
-        let answer = loader.finish(cbb_evidence::assemble).await?;
+        let mut answer = loader.finish(cbb_evidence::assemble_unordered).await?;
 
         let is_shared = sites.iter().all(|site| site.time_zone == sites[0].time_zone);
         let time_zone = if is_shared { &sites[0].time_zone } else { "UTC" };
@@ -107,13 +107,17 @@ impl Session {
         }
         let search = search.clone();
         let list_matches = move || {
-            let matches = search.filter_events(&answer, &filters, iter_events(&answer, &positions), &mut fields)?;
+            let mut matches = search.filter_events(&answer, &filters, iter_events(&answer, &positions), &mut fields)?;
+            let order = answer.sort_events(matches.iter().map(|(event, _)| event.id()));
+            let ranks = BTreeMap::from_iter(order.into_iter().zip(0..));
+            matches.sort_by_key(|(event, _)| ranks[&event.id()]);
             if has_more_candidates
                 && matches!(search.output, SearchOutput::Events { limit, .. } if matches.len() <= limit)
             {
                 return Ok(None);
             }
             let list = search.create_list(SearchFields { unknown_types, ..fields }, matches, counts);
+            answer.mark_as_outer_context(list.get_ids());
             Ok(Some((answer, list)))
         };
         self.platform.run_blocking(WorkClass::Query, list_matches).await

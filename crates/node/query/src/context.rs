@@ -7,12 +7,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_evidence::{CitedEntry, MissingTargets, list_missing_targets, list_rare_citations};
-use cbb_format::{ChainId, RobotId, SequenceRange};
+use cbb_evidence::{CitedEntry, ContextTargets, list_context_targets, list_rare_citations};
+use cbb_format::{ChainId, FindingKind, RobotId, SequenceRange};
 use cbb_platform::WorkClass;
 
 use crate::QueryError;
-use crate::context_budget::{BLOCK_ENTRIES, MAX_ENTRIES_FOR_DEEPER_CONTEXT, estimate_read_entries, get_context_budget};
+use crate::context_budget::{
+    BLOCK_ENTRIES, ENTRIES_PER_TARGET, MAX_ENTRIES_FOR_DEEPER_CONTEXT, estimate_read_entries, get_context_budget,
+};
 use crate::loader::{EntrySet, HandledTokens, Loader};
 use crate::session::Session;
 use crate::targets::TargetStatus;
@@ -25,9 +27,9 @@ const MAX_CONTEXT_ROUNDS: usize = 64;
 const CHAINS_PER_BATCH: usize = 48;
 
 /// Returns the missing targets that no earlier round has handled, and marks them as looked up.
-async fn take_new_targets(loader: &mut Loader<'_>) -> Result<MissingTargets, QueryError> {
+async fn take_new_targets(loader: &mut Loader<'_>) -> Result<ContextTargets, QueryError> {
     let secret = loader.session.state.fleet.get_digest_secret();
-    let mut targets = loader.inspect_robots(move |header, robots| list_missing_targets(header, robots, secret)).await?;
+    let mut targets = loader.inspect_robots(move |header, robots| list_context_targets(header, robots, secret)).await?;
     let HandledTokens { looked_up, loaded } = &mut loader.handled_tokens;
     targets.cited.retain(|token| looked_up.binary_search(token).is_err());
     targets.cited_by_urgent.retain(|token| looked_up.binary_search(token).is_err());
@@ -45,10 +47,6 @@ async fn take_new_targets(loader: &mut Loader<'_>) -> Result<MissingTargets, Que
     targets.required.extend(conflicting.iter().filter(|token| loaded.binary_search(token).is_err()));
     targets.required.sort();
     targets.required.dedup();
-    for (chain, run) in group_by_chain(loader.session, &conflicting) {
-        let omitted = &mut Arc::make_mut(&mut loader.header).omitted_targets;
-        run.iter().for_each(|token| omitted.remove(&chain, token.sequence));
-    }
     Ok(targets)
 }
 
@@ -63,30 +61,45 @@ fn list_conflicting_tokens(tokens: &[CitedEntry]) -> Vec<CitedEntry> {
 /// targets that a status or the order needs, and returns whether there were any.
 pub(crate) async fn confirm_new_targets(loader: &mut Loader<'_>) -> Result<bool, QueryError> {
     for round in 0..MAX_CONTEXT_ROUNDS {
-        let MissingTargets { cited, required: mut tokens, .. } = take_new_targets(loader).await?;
+        let ContextTargets { cited, required: mut tokens, .. } = take_new_targets(loader).await?;
         tokens.extend(omit_confirmed_targets(loader, cited).await?.contradicted);
         if tokens.is_empty() {
             return Ok(round > 0);
         }
-        insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
-        loader.load_entries(list_entries(loader.session, &tokens)).await?;
+        load_targets(loader, tokens).await?;
     }
     Ok(true)
 }
 
+/// Loads the targets of `tokens`, which are then listed.
+async fn load_targets(loader: &mut Loader<'_>, mut tokens: Vec<CitedEntry>) -> Result<(), QueryError> {
+    tokens.sort();
+    insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
+    for (chain, run) in group_by_chain(loader.session, &tokens) {
+        let sequences = Vec::from_iter(run.iter().map(|token| token.sequence));
+        Arc::make_mut(&mut loader.header).omitted_targets.remove(&chain, &sequences);
+    }
+    loader.load_entries(list_entries(loader.session, &tokens)).await
+}
+
 /// Looks up the targets of the result's citations, and sets the depth to which they were followed.
 pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryError> {
+    // The budget must not depend on the number of loaded entries, which differs between the tiers.
+    let window_count = loader.count_window_entries();
+    let mut context_count = 0;
     for _ in 0..MAX_CONTEXT_ROUNDS {
-        let MissingTargets { mut cited, cited_by_urgent, required } = take_new_targets(loader).await?;
+        let ContextTargets { mut cited, cited_by_urgent, required } = take_new_targets(loader).await?;
         let entry_count = loader.count_entries();
-        let budget = get_context_budget(&loader.session.options, entry_count);
+        let budget = get_context_budget(&loader.session.options, window_count + context_count);
         let is_affordable = |tokens: &[CitedEntry]| {
             estimate_read_entries(tokens.iter().map(|token| (token.chain_prefix, token.sequence))) <= budget
         };
         // A target in the window is context whether or not its record was skipped.
         let mut tokens = required;
         tokens.extend(cited.extract_if(.., |token| is_skipped(loader, token)));
-        tokens.sort();
+        context_count += cited.len() as u64 * ENTRIES_PER_TARGET;
+        // Which of these tokens another branch contradicts depends on the loaded entries, so all are read.
+        tokens.extend(cited.extract_if(.., |token| is_forked(loader.session, token)));
         if is_affordable(&cited) {
             tokens.append(&mut cited);
         } else {
@@ -95,23 +108,25 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
             let mut preferred = cited_by_urgent;
             if loader.scope.needs_proofs {
                 let secret = loader.session.state.fleet.get_digest_secret();
-                preferred.extend(loader.inspect_robots(move |_, robots| list_rare_citations(robots, secret)).await);
+                preferred.extend(
+                    loader.inspect_robots(move |header, robots| list_rare_citations(header, robots, secret)).await,
+                );
             }
             preferred.retain(|token| confirmed.binary_search(token).is_ok());
             tokens.extend(take_affordable(&preferred, budget));
         }
-        insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
-        loader.load_entries(list_entries(loader.session, &tokens)).await?;
+        load_targets(loader, tokens).await?;
         // Any added entry can contradict a token whose target is on another branch, which the next round reads.
         if loader.count_entries() > entry_count {
             continue;
         }
+        let sites = loader.session.sites.clone();
         if loader.header.context_depth == MAX_CONTEXT_DEPTH
-            || entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT
+            || window_count + context_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT
             || !loader.streams.is_empty()
-            // What an entry of another site cites is not the caller's context.
-            || loader.robots.values().any(|robot| loader.session.sites.excludes_any_entry(robot))
             || !loader.header.omitted_targets.is_empty()
+            // What an entry of another site cites is not the caller's context.
+            || loader.inspect_robots(move |header, robots| sites.excludes_any_listed_entry(header, robots)).await?
         {
             break;
         }
@@ -133,8 +148,16 @@ fn take_affordable(tokens: &[CitedEntry], budget: u64) -> &[CitedEntry] {
 fn is_skipped(loader: &Loader<'_>, token: &CitedEntry) -> bool {
     let cited = (!loader.scope.types.is_empty()).then(|| loader.session.shards.find_cited_chain(token)).flatten();
     cited.is_some_and(|(chain, robot)| {
-        let mut skipped = loader.robots.get(&robot.id).into_iter().flat_map(|robot| robot.get_skipped_entries());
+        let selected = loader.robots.get(&robot.id).filter(|robot| robot.is_selected());
+        let mut skipped = selected.into_iter().flat_map(|robot| robot.get_skipped_entries());
         skipped.any(|(other, skipped)| *other == chain && skipped.sequences.contains(token.sequence))
+    })
+}
+
+fn is_forked(session: &Session, token: &CitedEntry) -> bool {
+    session.shards.find_cited_chain(token).is_some_and(|(chain, robot)| {
+        let mut findings = session.state.findings.iter_robot(robot.id).map(|record| &record.finding);
+        findings.any(|finding| (finding.kind, finding.chain) == (FindingKind::Fork, Some(chain)))
     })
 }
 

@@ -2,7 +2,7 @@
 
 use crate::QueryOptions;
 
-/// With more loaded entries, context is not followed any deeper.
+/// With more entries in the window and the context, context is not followed any deeper.
 pub(crate) const MAX_ENTRIES_FOR_DEEPER_CONTEXT: u64 = 20_000;
 /// Context is loaded if the evidence stays below this many entries, or grows by less than an eighth.
 const AFFORDABLE_ENTRIES: u64 = 200_000;
@@ -10,6 +10,8 @@ const AFFORDABLE_ENTRIES: u64 = 200_000;
 const MEMORY_SHARE: u64 = 16;
 /// About how many entries a block has, all of which are read for one target.
 pub(crate) const BLOCK_ENTRIES: u64 = 512;
+/// What each target of an earlier round counts for: about two live records.
+pub(crate) const ENTRIES_PER_TARGET: u64 = 32;
 
 /// Returns how many entries may be read as the context of `entry_count` entries.
 pub(crate) fn get_context_budget(options: &QueryOptions, entry_count: u64) -> u64 {

@@ -85,20 +85,22 @@ impl Counter {
         }
     }
 
-    /// Returns whether all of `interval` is in the window.
-    pub(crate) fn is_inside(&self, interval: Interval) -> bool {
-        self.window.from <= interval.earliest && interval.latest <= self.window.to
+    /// Returns whether all of `interval` is in the window, and in one day if the day is asked for.
+    pub(crate) fn is_certain(&self, interval: Interval) -> bool {
+        self.window.from <= interval.earliest
+            && interval.latest <= self.window.to
+            && self.find_day(interval.earliest) == self.find_day(interval.latest)
+    }
+
+    fn find_day(&self, time: i64) -> Option<Date> {
+        let time_zone = self.time_zone.as_ref()?;
+        Some(time_zone.to_datetime(Timestamp::from_nanosecond(time.into()).ok()?).date())
     }
 
     /// Counts an event whose `interval` overlaps the window.
     pub(crate) fn add_event(&self, tally: &mut Tally, event_type: &str, zone: &str, interval: Interval) {
-        let find_day = |time: i64| {
-            let time_zone = self.time_zone.as_ref()?;
-            Some(time_zone.to_datetime(Timestamp::from_nanosecond(time.into()).ok()?).date())
-        };
-        let (first_day, last_day) = (find_day(interval.earliest), find_day(interval.latest));
-        let day = if first_day == last_day { first_day } else { find_day(find_midpoint(interval, self.window)) };
-        tally.uncertain_count += u64::from(!self.is_inside(interval) || first_day != last_day);
+        let day = self.find_day(find_midpoint(interval, self.window));
+        tally.uncertain_count += u64::from(!self.is_certain(interval));
         let [event_type, zone] = [(self.has_type, event_type), (self.has_zone, zone)]
             .map(|(is_asked, name)| Name::from(if is_asked { name } else { "" }));
         *tally.counts.entry((event_type, zone, day)).or_default() += 1;

@@ -52,7 +52,7 @@ impl StreamCount {
         // Records can overlap each other.
         matches.sort_by_key(|(sequence, ..)| *sequence);
         matches.dedup_by_key(|(sequence, ..)| *sequence);
-        let is_deferred = |&(.., interval): &(u64, Name, Name, Interval)| !(is_unique && counter.is_inside(interval));
+        let is_deferred = |&(.., interval): &(u64, Name, Name, Interval)| !(is_unique && counter.is_certain(interval));
         if let Some((first, last)) = matches.iter().position(is_deferred).zip(matches.iter().rposition(is_deferred)) {
             self.deferred.insert(SequenceRange::new(matches[first].0, matches[last].0));
             matches.drain(first..=last);

@@ -211,8 +211,7 @@ fn list_ancestors(
         possibly_later: matches!(subject, Subject::LastEvent(_, time) if event.interval().latest > *time),
         folded: ancestry.list_folds(),
     };
-    let ids = answer.loaded_events().map(|event| event.id()).filter(|id| ancestry.listed.contains(id));
-    EventList::new(&fields, "events", ids.collect())
+    EventList::new(&fields, "events", answer.sort_events(ancestry.listed.iter().copied()))
 }
 
 /// Returns the last event of `robot` that a bundle's `answer` lists and that can be at or before `time`.

@@ -405,7 +405,7 @@ fn look_up_window(
         ..search
     };
     if needs_window {
-        add_retained(index, status, &mut search, start)?;
+        add_retained(index, &mut search, start)?;
     }
     Ok(Some(search))
 }

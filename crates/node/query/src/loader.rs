@@ -361,6 +361,11 @@ impl<'a> Loader<'a> {
         self.robots.values().map(|robot| robot.get_entry_count() as u64 + count_skipped(robot)).sum()
     }
 
+    /// Returns the number of entries that the selected robots have in the window.
+    pub(crate) fn count_window_entries(&self) -> u64 {
+        self.robots.values().map(|robot| robot.count_window_entries(&self.header)).sum()
+    }
+
     /// Runs `inspect` over all loaded robots on the query pool.
     pub(crate) async fn inspect_robots<T: Send + 'static>(
         &mut self,

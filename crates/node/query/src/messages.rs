@@ -167,8 +167,10 @@ pub(crate) struct StreamSearch {
     pub(crate) undated: SequenceSet,
     /// The last entry of the records that were left out of `needed` for the limit on retained entries.
     pub(crate) last_omitted_retained: Option<u64>,
-    /// The start of the last hole, or record with an overflow, between a retained entry and the window.
-    pub(crate) last_discontinuity: Option<u64>,
+    /// The sequences from the oldest retained entry to the window.
+    pub(crate) retained_span: Option<SequenceRange>,
+    /// The start of the last record in that span that has an overflow.
+    pub(crate) last_overflow: Option<u64>,
     /// The archived ranges that the search needed and could not read, and whether each has retained entries.
     pub(crate) unreadable: Vec<(SequenceRange, bool)>,
     /// Whether the stream has a fork whose records could not be read.

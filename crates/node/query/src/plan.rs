@@ -39,7 +39,7 @@ pub(crate) struct Omissions {
     undated: Vec<DefectRecord>,
     /// For each chain, the entry up to which retained entries are not read.
     last_retained: BTreeMap<ChainId, u64>,
-    /// As [`StreamSearch::last_discontinuity`](crate::messages::StreamSearch::last_discontinuity), for each chain.
+    /// As [`StreamViews::find_last_discontinuity`], for each chain.
     discontinuities: BTreeMap<ChainId, u64>,
     /// The entries that the archive did not serve, and whether each range has retained ones.
     unreadable: Vec<(DefectRecord, bool)>,
@@ -65,8 +65,8 @@ impl Omissions {
                 self.unreadable.push(unreadable);
             }
         }
-        // A hole of one replica is none if the other has its entries. The holes of another class are sealed entries.
-        let discontinuity = views.iter_searches().map(|view| view.last_discontinuity).min().flatten();
+        // The holes of another class are sealed entries.
+        let discontinuity = views.find_last_discontinuity();
         self.discontinuities.extend(discontinuity.filter(|_| class == StreamClass::Sealed).map(|it| (chain, it)));
         let undated: SequenceSet = views.iter_searches().flat_map(|view| view.undated.get_ranges()).copied().collect();
         self.undated.extend(undated.get_ranges().iter().map(|range| DefectRecord {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
-use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex, StreamStatus};
+use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex};
 
 use crate::messages::StreamSearch;
 
@@ -11,10 +11,9 @@ use crate::messages::StreamSearch;
 const MAX_RETAINED_RECORDS: usize = 4096;
 
 /// Adds the records before `start` that hold the latest retained entry of some type and source, and the
-/// last overflow or hole that follows any of them.
+/// last overflow that follows any of them.
 pub(crate) fn add_retained(
     index: &StreamIndex<'_>,
-    status: &StreamStatus,
     search: &mut StreamSearch,
     start: u64,
 ) -> Result<(), SearchInterrupt> {
@@ -45,10 +44,13 @@ pub(crate) fn add_retained(
     ranges.get_ranges().iter().chain(&anchors).for_each(|&range| search.needed.insert(range));
 
     let has_overflow = |summary: &Summary| summary.flags.intersects(SummaryFlags::OVERFLOW);
-    let overflow = index.find_last_block(since_oldest, has_overflow)?;
-    let overflow = overflow.and_then(|block| list_records(&block, start).find(has_overflow));
-    let holes = SequenceSet::from_iter([since_oldest]).subtract(&status.ranges.iter().map(|it| it.sequences).collect());
-    search.last_discontinuity =
-        overflow.map(|record| record.range.sequences.first).max(holes.get_ranges().last().map(|hole| hole.first));
+    search.retained_span = Some(since_oldest);
+    let mut unsearched = Some(since_oldest);
+    // The first block can have its overflow after `start`.
+    while let Some(block) = unsearched.map(|it| index.find_last_block(it, has_overflow)).transpose()?.flatten() {
+        search.last_overflow = list_records(&block, start).find(has_overflow).map(|it| it.range.sequences.first);
+        let end = block.range.sequences.first.checked_sub(1).filter(|_| search.last_overflow.is_none());
+        unsearched = end.and_then(|end| since_oldest.intersect(&SequenceRange::new(0, end)));
+    }
     Ok(())
 }

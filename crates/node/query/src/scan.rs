@@ -394,16 +394,26 @@ impl Candidates {
         Ok(())
     }
 
+    /// Returns bounds that contain the interval which a query gives the entry.
     fn estimate_time(&self, record: &Summary, boot: u32, monotonic_time: u64) -> Interval {
+        let policy = &self.filter.policy;
         // The record of a forked stream can be on another branch than the block.
-        let (block, last_time, span) = if self.filter.is_forked {
+        let (block, mut last_time, span) = if self.filter.is_forked {
             let span = Interval::new(i64::MIN, record.received_at);
-            (record, record.time_estimate.map_or(span, Interval::from), span)
+            (record, record.time_estimate.map_or(span, |it| policy.convert_seal_estimate(it.into())), span)
         } else {
             (&self.block, self.times[1], Interval::new(self.times[0].earliest, self.times[1].latest))
         };
+        // A query does not carry a receipt back to earlier entries.
+        if last_time.latest >= block.received_at {
+            last_time.latest = i64::MAX;
+        }
         let [from, to] = [block.last.monotonic_time, monotonic_time].map(to_signed_time);
-        let carried = self.filter.policy.carry(last_time, from, to).intersect(span);
+        let Interval { earliest, latest } = policy.carry(last_time, from, to);
+        // The anchors next to the entry can be slower than those next to the block's end.
+        let carried_anchors = block.anchors.iter().map(|anchor| policy.carry_round_trip(anchor, to));
+        let margin = carried_anchors.map(|it| it.latest.saturating_sub(it.earliest)).max().unwrap_or(0);
+        let carried = Interval::new(earliest.saturating_sub(margin), latest.saturating_add(margin)).intersect(span);
         if boot == block.last.boot && !carried.is_empty() { carried } else { span }
     }
 }
@@ -413,6 +423,24 @@ mod tests {
     use cbb_format::{ChainId, StreamClass};
 
     use super::*;
+
+    #[test]
+    fn estimate_contains_the_interval_that_slow_anchors_give() {
+        let chain = cbb_storage::testing::TestChain::generate(1, 500);
+        let mut block = chain.build_record(0, 499).get_summary().clone();
+        block.anchors[..3].iter_mut().for_each(|anchor| anchor.request_monotonic_time -= 300_000_000);
+        block.anchors[..3].iter_mut().for_each(|anchor| anchor.node_time.earliest -= 200_000_000);
+        let (policy, window) = (ClockPolicy::new(0, 0), Window { from: 0, to: i64::MAX });
+        let filter = StreamFilter { stream: chain.stream, is_forked: false, filter: Arc::default(), window, policy };
+        let times = estimate_summary_times([&block].into_iter(), &policy)[0];
+        let candidates = Candidates { filter, records: None, sequences: block.range.sequences, block, times };
+        let monotonic_time = chain.entries[100].header.monotonic_time;
+        let [before, after] =
+            [0, 1].map(|it| policy.carry_round_trip(&candidates.block.anchors[it], monotonic_time as i64));
+        let (expected, actual) =
+            (before.intersect(after), candidates.estimate_time(&candidates.block, 0, monotonic_time));
+        assert_eq!(actual.intersect(expected), expected);
+    }
 
     #[test]
     fn keeps_the_order_of_a_chain_whose_estimates_decrease_unless_it_is_forked() {

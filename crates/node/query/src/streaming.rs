@@ -56,7 +56,10 @@ impl Loader<'_> {
             entry_count * STREAMED_ENTRY_BYTES <= memory_bytes
         });
         let replies = stream::iter(Vec::from_iter(requests)).map(ask_replica).buffer_unordered(concurrency as usize);
-        replies.filter_map(std::future::ready).collect().await
+        let replies: Vec<_> = replies.filter_map(std::future::ready).collect().await;
+        // The context of streamed entries is one citation deep, so only an answer of that depth may have them.
+        let streamed_count: u64 = iter_planned_entries(&replies).map(|(_, it)| it.get_sequences().get_count()).sum();
+        if streamed_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT { replies } else { Vec::new() }
     }
 
     /// Returns `None` if `plan` itself shows that nothing of it can be streamed.

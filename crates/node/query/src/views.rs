@@ -150,6 +150,16 @@ impl StreamViews {
         self.iter_searches().flat_map(|search| search.unreadable.iter().copied()).collect()
     }
 
+    /// Returns the start of the last overflow, or hole that no replica fills, between a retained entry and the window.
+    pub(crate) fn find_last_discontinuity(&self) -> Option<u64> {
+        let spans: SequenceSet = self.iter_searches().filter_map(|search| search.retained_span).collect();
+        let (first, last) = spans.get_ranges().first().zip(spans.get_ranges().last())?;
+        let span = SequenceSet::from_iter([SequenceRange::new(first.first, last.last)]);
+        let holes = self.iter_lookups().fold(span, |holes, lookup| holes.subtract(&get_held_sequences(lookup)));
+        let overflows = self.iter_searches().filter_map(|search| search.last_overflow);
+        overflows.chain(holes.get_ranges().last().map(|hole| hole.first)).max()
+    }
+
     /// Returns the reads of the tombstones, each from the replicas whose searches found it.
     pub(crate) fn list_tombstone_portions(&self) -> Vec<Portion> {
         let mut portions: Vec<Portion> = Vec::new();
@@ -312,6 +322,21 @@ mod tests {
         let mut lagging = create_lookup(30);
         lagging.search.as_mut().unwrap().needed = SequenceSet::from_iter([SequenceRange::new(31, 40)]);
         assert!(!combine_lookups([lagging, StreamLookup { search: None, ..create_lookup(70) }]).is_searched());
+    }
+
+    #[test]
+    fn discontinuity_is_an_overflow_of_any_replica_or_a_hole_of_all() {
+        let chain = TestChain::generate(1, 100);
+        let create_view = |hole: u64, last_overflow| {
+            let retained_span = Some(SequenceRange::new(5, 60));
+            let search = Some(StreamSearch { retained_span, last_overflow, ..StreamSearch::default() }.into());
+            let ranges = vec![chain.get_range(0, hole - 1), chain.get_range(hole + 10, 90)];
+            StreamLookup { ranges, search, ..create_lookup(90) }
+        };
+        let find_discontinuity = |views| combine_lookups(views).find_last_discontinuity();
+        assert_eq!(find_discontinuity([create_view(20, None), create_view(40, None)]), None);
+        assert_eq!(find_discontinuity([create_view(20, None), create_view(25, None)]), Some(25));
+        assert_eq!(find_discontinuity([create_view(20, None), create_view(70, Some(27))]), Some(27));
     }
 
     #[test]

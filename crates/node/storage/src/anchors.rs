@@ -10,6 +10,8 @@ use crate::{SearchInterrupt, Store, StoreError, StreamIndex};
 
 /// The most restarts that are read on one side of an entry, to date it.
 const MAX_BOOT_ENDS: usize = 256;
+/// The most entries of a forked chain that are read on one side of an entry, to link it to its anchors.
+const MAX_LINKING_ENTRIES: u64 = 16_384;
 
 fn is_tombstone(block: &Node) -> bool {
     block.get_summary().flags.intersects(SummaryFlags::EXPIRED)
@@ -38,7 +40,18 @@ impl StreamIndex<'_> {
             let margin = u64::from(!boot_ends.is_empty());
             let anchors = [first, inner[0], inner[1], last].into_iter().flatten();
             entries.extend(anchors.map(|sequence| SequenceRange::new(sequence.saturating_sub(margin), sequence)));
+            // A last boot without an anchor is dated by the receipt of its end.
+            if inner[1].is_none() && (inner[0].is_none() || !boot_ends.is_empty()) {
+                let head = self.0.find(after, Order::Descending, |_| true)?.filter(|node| !is_tombstone(node));
+                entries
+                    .extend(head.map(|node| SequenceRange::new(node.get_sequences().last, node.get_sequences().last)));
+            }
             entries.extend(boot_ends);
+            // In a forked chain, only the entries between an anchor and the range show that both are of one branch.
+            let links = [before, SequenceRange::new(range.last, last.or(inner[1]).unwrap_or(range.last))];
+            entries.extend(
+                links.into_iter().filter(|it| self.0.snapshot.is_forked && it.get_count() <= MAX_LINKING_ENTRIES),
+            );
             next_anchor = Some(inner[1].unwrap_or(u64::MAX));
         }
         Ok(entries)

@@ -39,6 +39,39 @@ async fn local_compaction_keeps_three_copies_and_changes_no_answer() {
 }
 
 #[tokio::test]
+async fn context_is_the_same_in_the_archive_within_and_beyond_its_budget() {
+    let cluster = start_with_robots(&format!("{DIRECTORY_ARCHIVE}[query]\nmemory_mib = 16"), &["cart", "door"]).await;
+    let opens = record_with(&cluster, "door", "", &vec![json!({"type": "open"}); 30_000]).await;
+    let cite = |event_type, receipt: &Value| json!({"type": event_type, "citations": [receipt["token"]]});
+    // The archive has these records in one block, and reads them with the window.
+    let mut agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    let mut steps = vec![agent.save_event(json!({"type": "step"})).await];
+    for index in 0..20 {
+        steps.push(agent.save_event(cite("step", &steps[index])).await);
+    }
+    let start = Timestamp::now();
+    agent.save_event(cite("stop", &steps[10])).await;
+    let middle = Timestamp::now();
+    for receipt in opens.iter().step_by(512) {
+        agent.send_request(cite("react", receipt)).await;
+    }
+    agent.finish().await;
+    let end = Timestamp::now();
+    close_window(&cluster, start, &["cart"]).await;
+    let selections = [middle, end].map(|to| format!("--site plant --robot cart --from {start} --to {to}"));
+    let selections = [&selections[0], &selections[1], &format!("{} --type stop", selections[1])];
+    let run_queries = async || {
+        let mut answers = futures::future::join_all(selections.map(|it| run_query(&cluster, it))).await;
+        answers.iter_mut().for_each(|answer| answer["registry_version"] = Value::Null);
+        answers
+    };
+    let expected = run_queries().await;
+    assert!(expected[1]["omitted_context_count"].as_u64() > Some(50), "{}", expected[1]);
+    archive_everything(&cluster).await;
+    assert_eq!(run_queries().await, expected);
+}
+
+#[tokio::test]
 async fn upload_after_four_months_resolves_archived_citations_and_completes_the_window() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "door"]).await;
     let start = Timestamp::now();

@@ -102,7 +102,7 @@ impl EventCounts {
         self.wall_clock += usize::from(event.time_basis() == TimeBasis::WallClock);
         self.excerpts += usize::from(event.time_basis() == TimeBasis::Attested);
         for citation in event.citations() {
-            match citation.status {
+            match citation.target.map_or(citation.status, |_| CitationStatus::Resolved) {
                 CitationStatus::Resolved if event.get_vehicle().is_some() => self.matched_by_bridge += 1,
                 CitationStatus::Resolved if citation.target.is_none() => self.omitted_targets += 1,
                 CitationStatus::Resolved => self.resolved += 1,

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_evidence::{Answer, Selection};
-use cbb_format::{Hash, Token};
+use cbb_evidence::{Answer, Event, Interval, Selection, TimeBasis};
+use cbb_format::{Hash, SequenceRange, SequenceSet, Token};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::recorder::{export_answer, export_witnessed, query, select, to_json, verify};
+use crate::recorder::{export_answer, export_witnessed, parse, query, select, to_json, verify};
 use crate::robot::{Input, Robot};
 use crate::{SECOND, at};
 
@@ -110,6 +110,35 @@ fn check_answer(answer: &Answer, robots: &[Robot], events: &[TrueEvent]) {
     }
 }
 
+/// Checks that the events of `complete` are the same without the segments that have no listed entry and date none.
+fn check_without_unlisted_segments(complete: &Answer, robots: &[Robot]) {
+    let selection = &complete.get_header().selection;
+    let is_needed = |event: &Event<'_>| {
+        let previous = event.predecessor().unwrap_or(*event);
+        let span = Interval::new(previous.interval().earliest, event.interval().latest);
+        event.is_listed()
+            || event.event_type() != "event"
+            || event.time_basis() != TimeBasis::Estimated
+            || span.overlaps(selection.window())
+    };
+    let needed = BTreeSet::from_iter(complete.loaded_events().filter(is_needed).map(|it| (it.chain(), it.sequence())));
+    let mut robots = robots.to_vec();
+    for robot in &mut robots {
+        let chain = robot.get_chain();
+        let held: SequenceSet = robot.segments.iter().map(|segment| parse(segment).sequences).collect();
+        let head = held.get_ranges().last().map_or(0, |range| range.last);
+        // After a hole, the seals stand for the missing anchors.
+        robot.segments.retain(|segment| {
+            let SequenceRange { first, last } = parse(segment).sequences;
+            let (first, last) = (first.saturating_sub(1), last + 1);
+            needed.range((chain, first)..=(chain, last)).next().is_some() || last > head || held.get_count() <= head
+        });
+    }
+    let reduced = crate::recorder::evaluate_all(&robots, selection.clone());
+    assert_eq!(reduced.get_summary(), complete.get_summary());
+    to_json(&reduced).iter().zip(to_json(complete)).for_each(|(actual, expected)| assert_eq!(*actual, expected));
+}
+
 fn check_seed(seed: u64, has_faulty_clocks: bool) {
     let random = &mut StdRng::seed_from_u64(seed);
     let (robots, events) = generate_fleet(random, has_faulty_clocks);
@@ -125,6 +154,7 @@ fn check_seed(seed: u64, has_faulty_clocks: bool) {
         check_answer(&answer, &robots, &events);
         let complete = crate::recorder::evaluate_all(&robots, selection.clone());
         check_answer(&complete, &robots, &events);
+        check_without_unlisted_segments(&complete, &robots);
         let is_covered = |name| answer.get_summary().covered.contains(name);
         assert!(complete.get_summary().covered.iter().all(is_covered), "narrowing lost coverage");
 

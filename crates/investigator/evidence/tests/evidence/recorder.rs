@@ -8,7 +8,7 @@ use cbb_crypto::sha256;
 use cbb_evidence::{
     Answer, CitedEntry, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, LoggedMap,
     Redaction, RobotEvidence, RobotRecord, Roster, Selection, Serial, SiteRecord, TrustRoot, VerifiedBundle,
-    VerifyError, ZoneMap, assemble, decode_robot, evaluate, list_missing_targets, verify_bundle, write_bundle,
+    VerifyError, ZoneMap, assemble, decode_robot, evaluate, list_context_targets, verify_bundle, write_bundle,
 };
 use cbb_format::{
     DecodedSegment, RobotId, Seal, Segment, SequenceRange, StreamClass, StreamKey, Summary, SummaryFlags,
@@ -157,7 +157,7 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
 fn gather_robots(header: &EvidenceHeader, robots: &[Robot]) -> Vec<DecodedRobot> {
     let decode = |robot| decode_robot(header, gather_robot(header, robot), DecodeOptions::default()).unwrap();
     let mut decoded: Vec<DecodedRobot> = robots.iter().map(decode).collect();
-    let missing = list_missing_targets(header, &decoded, 0).unwrap();
+    let missing = list_context_targets(header, &decoded, 0).unwrap();
     let tokens = [missing.cited, missing.required].concat();
     for (robot, decoded) in robots.iter().zip(&mut decoded) {
         let sequences: BTreeSet<u64> = tokens

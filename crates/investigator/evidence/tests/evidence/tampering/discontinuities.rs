@@ -157,6 +157,18 @@ fn export_locations(version: BundleVersion) -> Vec<u8> {
     file
 }
 
+fn export_omitted_target() -> Vec<u8> {
+    let robot = create_robot("cart", |robot| {
+        let causes = [8000, 9000].map(|time| robot.record(at(time), Input::new("plan")));
+        robot.record(at(11_000), Input::citing("brake", &causes));
+    });
+    let mut header = create_header(select(10_000, 14_000));
+    header.omitted_targets.extend(robot.get_chain(), [3]);
+    let answer = evaluate_with(vec![robot], header);
+    assert_eq!((answer.get_summary().context_count, answer.get_summary().omitted_context_count), (1, 1));
+    export(&answer)
+}
+
 impl Suite {
     pub(super) fn add_discontinuity_cases(&mut self) {
         let (file, description) = (export_locations(BundleVersion::V3), "Poses from before a discontinuity");
@@ -175,6 +187,12 @@ impl Suite {
         let description = "Chains out of order, a revoked chain, expiry, an unreadable range and a missing quorum";
         self.accept("chain-coverage", description, 0, export(&evaluate_coverage()));
         let file = export(&evaluate_all(&[crate::intervals::record_slow_anchors()], select(10_000, 14_000)));
+        self.accept(
+            "omitted-loaded-target",
+            "A cited entry that is included, but omitted from the context",
+            0,
+            export_omitted_target(),
+        );
         self.accept("slow-anchors", "Events between slow anchors, beyond which there are tighter ones", 0, file);
     }
 }
