@@ -1,9 +1,10 @@
-//! Finds the spans in which messages of one vehicle are missing.
+//! Finds the spans in which messages of one vehicle are missing or late.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use cbb_client::Event;
+use cbb_client::{Event, MAX_EVENT_DELAY};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -11,6 +12,8 @@ use super::EventSink;
 
 /// The standard requires a state at least every 30 s.
 const STATE_TIMEOUT: Duration = Duration::from_secs(35);
+/// A vehicle's clock may be this much slower than the bridge's.
+const MAX_CLOCK_RATE_RATIO: f64 = 1.001;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct LastHeader<Time> {
@@ -32,11 +35,20 @@ pub(super) struct Continuity<Time = Instant> {
     is_offline: bool,
     /// The broker has published the vehicle's last will, and no state has arrived since.
     is_connection_broken: bool,
+    /// The `timestamp` of a state, and when it would have arrived with the least delay seen.
+    #[serde(skip)]
+    clock_reading: Option<(Timestamp, Instant)>,
 }
 
 impl Default for Continuity {
     fn default() -> Self {
-        Self { headers: BTreeMap::new(), state_expected_since: None, is_offline: false, is_connection_broken: false }
+        Self {
+            headers: BTreeMap::new(),
+            state_expected_since: None,
+            is_offline: false,
+            is_connection_broken: false,
+            clock_reading: None,
+        }
     }
 }
 
@@ -51,6 +63,7 @@ impl<Time: Copy> Continuity<Time> {
             state_expected_since: self.state_expected_since.map(&convert),
             is_offline: self.is_offline,
             is_connection_broken: self.is_connection_broken,
+            clock_reading: None,
         }
     }
 }
@@ -89,7 +102,29 @@ impl Continuity {
         (self.state_expected_since, self.is_offline) = (Some(time), false);
     }
 
+    /// Declares the span of a state that took longer to arrive than earlier ones. A step of the vehicle's clock
+    /// looks the same, so the state is not dated back.
+    pub fn check_timestamp(&mut self, timestamp: Timestamp, arrival: Instant, sink: &mut dyn EventSink) {
+        let mut expected_arrival = arrival;
+        if let Some((previous_timestamp, previous_arrival)) = self.clock_reading
+            && let Ok(interval) = Duration::try_from(timestamp.duration_since(previous_timestamp))
+        {
+            if interval.is_zero() {
+                return;
+            }
+            expected_arrival = arrival.min(previous_arrival + interval.mul_f64(MAX_CLOCK_RATE_RATIO));
+        }
+        // Some vehicles state whole seconds.
+        let resolution = Duration::from_secs((timestamp.subsec_nanosecond() == 0).into());
+        if arrival > expected_arrival + MAX_EVENT_DELAY + resolution {
+            sink.report_loss(0, std::mem::replace(&mut expected_arrival, arrival));
+        }
+        self.clock_reading = Some((timestamp, expected_arrival));
+    }
+
     pub fn handle_connection(&mut self, connection_state: &Value, time: Instant, sink: &mut dyn EventSink) {
+        // The clock of a vehicle that was switched off may have stood still.
+        self.clock_reading = None;
         match connection_state.as_str() {
             Some("ONLINE") => self.is_offline = false,
             Some("OFFLINE" | "HIBERNATING") => {

@@ -239,6 +239,9 @@ impl MessageMapper {
         if name == "state" {
             let citation = order.and_then(|key| vehicle.match_order(key, sink)).map(Citation::from);
             vehicle.continuity.handle_state(message.received_at, sink);
+            if let Some(timestamp) = document["timestamp"].as_str().and_then(|text| text.parse().ok()) {
+                vehicle.continuity.check_timestamp(timestamp, message.received_at, sink);
+            }
             self.has_heard_state = true;
             let citation = sink.record_event(&Event { citations: citation.as_slice(), ..event }).map(Citation::from);
             vehicle.record_state_changes(&document, &Event { citations: citation.as_slice(), ..event }, sink);

@@ -226,3 +226,29 @@ fn reads_integers_with_a_decimal_point() {
 fn reports_an_unreadable_state_as_a_loss() {
     assert_eq!(list_lines(&[create_state(0), ("state", json!([]))]), ["state", "invalid", "loss count=0 since=1"]);
 }
+
+#[test]
+fn reports_a_state_that_is_later_than_the_vehicles_earlier_ones() {
+    // Each pair is the second of the arrival and that of the vehicle's clock.
+    type Case<'a> = (&'a [(u64, &'a str)], &'a [&'a str]);
+    let cases: [Case<'_>; 7] = [
+        (&[(0, "10.10"), (1, "11.10"), (7, "12.10"), (7, "16.10"), (8, "18.10")], &["loss count=0 since=2"]),
+        (&[(0, "10.10"), (1, "10.90"), (2, "11.70"), (3, "12.50"), (4, "13.50")], &["loss count=0 since=2"]),
+        (&[(0, "10.10"), (1, "10.80"), (2, "12.10"), (30, "40.10")], &[]),
+        (&[(0, "10.00"), (1, "10.00"), (2, "11.00"), (3, "13.00")], &[]),
+        (&[(0, "10.10"), (9, "10.10"), (19, "10.10")], &[]),
+        (&[(0, "50.10"), (1, "10.10"), (2, "11.10")], &[]),
+        (&[(0, "10.10"), (1, "OFFLINE"), (900, "11.10")], &[]),
+    ];
+    for (messages, expected) in cases {
+        let mut fixture = Fixture::new(&[]);
+        for &(elapsed_seconds, text) in messages {
+            let state = ("state", json!({"timestamp": format!("2027-01-08T14:02:{text}Z")}));
+            let (name, message) = if text == "OFFLINE" { create_connection(text) } else { state };
+            fixture.elapsed_seconds = elapsed_seconds;
+            fixture.send_message(&format!("uagv/v2/acme/7/{name}"), &message.to_string(), false);
+        }
+        fixture.output.lines.retain(|line| line.starts_with("loss"));
+        assert_eq!(fixture.output.lines, expected, "{messages:?}");
+    }
+}
