@@ -170,8 +170,9 @@ async fn hold_keeps_its_records_and_not_their_blocks() {
     archive.apply_retention(plan, false, |_| ()).await.unwrap();
     let is_whole = |record: &StoredRecord| record.get_summary().flags.0 == 0;
     assert_eq!(list_runs(&store, &chain, is_whole).await, [(400, 429), (800, 809)]);
-    // Every hundredth entry is an anchor.
-    let expected = [(350, 359), (400, 429), (450, 459), (750, 759), (800, 809), (850, 859), (999, 999)];
+    // Every hundredth entry is an anchor, and two on each side date a held entry.
+    let expected =
+        [(350, 359), (400, 429), (450, 459), (650, 659), (750, 759), (800, 809), (850, 859), (950, 959), (999, 999)];
     assert_eq!(list_runs(&store, &chain, |record| !record.is_tombstone()).await, expected);
 }
 
