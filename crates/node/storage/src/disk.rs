@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::cache::WeightedCache;
 use crate::directory::{Directory, Location};
-use crate::index::Page;
+use crate::index::{Page, PageKey};
 use crate::stats::Counters;
 use crate::{DamageReport, StoreConfig, StoreError};
 
@@ -36,8 +36,8 @@ pub(crate) struct Disk {
     pub platform: Platform,
     pub config: StoreConfig,
     pub directory: Directory,
-    /// Keyed by the catalog's `rebuild_count` and the page's location.
-    pub page_cache: WeightedCache<(u64, Location), Page>,
+    /// Keyed by the catalog's `rebuild_count` and the page's key.
+    pub page_cache: WeightedCache<(u64, PageKey), Page>,
     pub metadata_cache: WeightedCache<Location, Bytes>,
     pub counters: Counters,
     pub tasks: TaskGroup,
@@ -63,8 +63,8 @@ impl Disk {
         }
     }
 
-    pub fn cache_page(&self, key: (u64, Location), page: Page) {
-        let weight = size_of_val(&*page) + key.1.length as usize / 2;
+    pub fn cache_page(&self, key: (u64, PageKey), page: Page) {
+        let weight = size_of_val(&*page) + key.1.location.length as usize / 2;
         self.page_cache.insert(key, page, weight);
     }
 

@@ -206,7 +206,7 @@ async fn evict_removed_files(reader: &Reader) {
             id > manifest.last_file_id || manifest.files.contains_key(&id) || manifest.open_logs.contains_key(&id)
         };
         disk.metadata_cache.retain(|location| is_present(location.file));
-        disk.page_cache.retain(|(_, location)| is_present(location.file));
+        disk.page_cache.retain(|(_, key)| is_present(key.location.file));
     };
     reader.disk.run_read(evict).await;
 }

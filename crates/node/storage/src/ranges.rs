@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 pub(crate) type Branch = u32;
 
 /// The branch of a block, and how often its records have been rewritten.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Layer {
     pub branch: Branch,
     /// A block is obsolete once higher generations of its branch cover it.

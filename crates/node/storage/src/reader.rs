@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, join_all};
 use crate::cold::{ColdError, ColdReader, Extent};
 use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::index::{Entry, Interrupt, PinnedPages, Search};
+use crate::index::{Entry, Interrupt, PageKey, PinnedPages, Search};
 use crate::tables::Tables;
 use crate::{DamageKind, DamageReport, StoreError};
 
@@ -85,13 +85,13 @@ impl Reader {
                     for (parent, page) in parents.iter().zip(pages) {
                         match page {
                             Ok(Some(page)) => {
-                                self.disk.cache_page((rebuild_count, parent.location), page.clone());
-                                Arc::make_mut(&mut pinned_pages).insert(parent.location, page);
+                                self.disk.cache_page((rebuild_count, PageKey::new(parent)), page.clone());
+                                Arc::make_mut(&mut pinned_pages).insert(PageKey::new(parent), page);
                             }
                             Ok(None) => {}
                             Err(StoreError::Archive { .. } | StoreError::Corrupt { .. }) if deadline.is_some() => {
                                 unreadable.push(parent.summary.clone());
-                                Arc::make_mut(&mut pinned_pages).insert(parent.location, Arc::default());
+                                Arc::make_mut(&mut pinned_pages).insert(PageKey::new(parent), Arc::default());
                             }
                             Err(error) => return Err(error),
                         }

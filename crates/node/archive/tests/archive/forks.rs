@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_archive::{Archive, ArchiveOptions, Backend, RetentionPlan};
-use cbb_format::{ChainRange, Timestamp};
+use cbb_format::{ChainRange, SequenceRange, SequenceSet, Timestamp};
 use cbb_platform::MemoryFileSystem;
 use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
-use cbb_storage::{Store, StoreConfig};
+use cbb_storage::{Priority, Store, StoreConfig};
 use object_store::memory::InMemory;
 
 use crate::passes::archive_records;
@@ -56,4 +56,27 @@ async fn every_branch_survives_retention_on_a_node_with_a_new_disk() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_pages_do_not_hide_extents_whose_branches_are_renumbered() {
+    let (store, archive) = open_empty_node(&Arc::new(InMemory::new()), 0).await;
+    let chain = TestChain::generate(0, 100);
+    let mut records = chain.build_records(10)[..4].to_vec();
+    records.extend_from_slice(&chain.fork_at(20).build_records(10)[2..]);
+    archive_records(&store, &archive, records.clone()).await;
+    let expected = read_stream(&store, &chain.stream).await.unwrap();
+    assert_eq!(expected.len(), records.len());
+
+    store.remove_robot(chain.stream.robot).await.unwrap();
+    let archived = SequenceSet::from_iter([SequenceRange::new(0, 99)]);
+    store.catch_up_with_archive(&[(chain.stream, archived)]).await.unwrap();
+    assert!(read_stream(&store, &chain.stream).await.unwrap() == expected);
+    for (branch, extent) in store.list_extents(&chain.stream).await.unwrap() {
+        let page = store.read_branch(&chain.stream, branch, extent.summary.range.sequences, usize::MAX).await.unwrap();
+        let last_hash = page.records.last().map(|record| record.get_summary().range.last_hash);
+        assert_eq!(last_hash, Some(extent.summary.range.last_hash), "branch={branch}");
+    }
+    store.insert(records, Priority::Bulk).await.unwrap();
+    assert!(read_stream(&store, &chain.stream).await.unwrap() == expected);
 }

@@ -9,4 +9,4 @@ mod search;
 
 pub(crate) use entry::{Entry, Page, Target, TimeBounds};
 pub(crate) use file::{IndexFile, append_tree, decode_page, read_all_entries, read_index, read_page, write_index};
-pub(crate) use search::{Interrupt, Node, Order, PinnedPages, Search, Snapshot};
+pub(crate) use search::{Interrupt, Node, Order, PageKey, PinnedPages, Search, Snapshot};

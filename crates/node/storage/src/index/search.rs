@@ -20,8 +20,21 @@ use crate::ranges::Layer;
 /// The most cold pages that one attempt at a search asks for.
 const MAX_MISSING_PAGES: usize = 64;
 
+/// Identifies the children of an entry. Cold children inherit its layer, which an import can change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct PageKey {
+    pub location: Location,
+    layer: Option<Layer>,
+}
+
+impl PageKey {
+    pub fn new(parent: &Entry) -> Self {
+        Self { location: parent.location, layer: parent.get_layer() }
+    }
+}
+
 /// The cold pages that were fetched for one search, which the cache might evict before it ends.
-pub(crate) type PinnedPages = HashMap<Location, Page>;
+pub(crate) type PinnedPages = HashMap<PageKey, Page>;
 
 /// An entry of an index or of an unindexed bulk file, or a block of the memtable.
 #[derive(Debug, Clone)]
@@ -149,8 +162,8 @@ impl<'a> Search<'a> {
         self.roots.get_or_init(|| self.snapshot.catalog.roots.values().filter_map(find_root).collect())
     }
 
-    fn load_page(&self, location: Location) -> Result<Page, Interrupt> {
-        let key = (self.snapshot.catalog.rebuild_count, location);
+    fn load_page(&self, parent: &Entry) -> Result<Page, Interrupt> {
+        let (key, location) = ((self.snapshot.catalog.rebuild_count, PageKey::new(parent)), parent.location);
         if let Some(page) = self.disk.page_cache.get(&key) {
             return Ok(page);
         }
@@ -160,9 +173,13 @@ impl<'a> Search<'a> {
         let page = read_page(&self.disk.directory, location)
             .and_then(|page| {
                 let is_expected = |entry: &Entry| entry.summary.stream == self.snapshot.stream;
-                match page.iter().all(is_expected) {
+                // An index is rebuilt in place, so an intact page may belong to another parent.
+                let ranges = page.iter().map(Entry::get_sequences);
+                let ends = ranges.clone().map(|it| it.first).min().zip(ranges.map(|it| it.last).max());
+                let expected = parent.get_sequences();
+                match page.iter().all(is_expected) && ends == Some((expected.first, expected.last)) {
                     true => Ok(page),
-                    false => Err(ReadError::damaged("a page belongs to another stream")),
+                    false => Err(ReadError::damaged("a page has another stream or range than its parent")),
                 }
             })
             .map_err(|error| Interrupt::Unreadable(location.file, error))?;
@@ -170,9 +187,9 @@ impl<'a> Search<'a> {
         Ok(page)
     }
 
-    fn get_cold_page(&self, location: Location) -> Option<Page> {
-        let key = (self.snapshot.catalog.rebuild_count, location);
-        (self.pinned_pages.and_then(|pages| pages.get(&location)).cloned()).or_else(|| self.disk.page_cache.get(&key))
+    fn get_cold_page(&self, parent: &Entry) -> Option<Page> {
+        let key = (self.snapshot.catalog.rebuild_count, PageKey::new(parent));
+        (self.pinned_pages.and_then(|pages| pages.get(&key.1)).cloned()).or_else(|| self.disk.page_cache.get(&key))
     }
 
     fn is_visible(&self, node: &Node) -> bool {
@@ -224,9 +241,9 @@ impl<'a> Search<'a> {
             && let Some(node) = queue.pop()
         {
             let page = match node.get_entry().map(|entry| (entry, &entry.target)) {
-                Some((entry, Target::Page)) => self.load_page(entry.location)?,
+                Some((entry, Target::Page)) => self.load_page(entry)?,
                 Some((entry, Target::Extent { .. } | Target::ColdPage { .. })) if self.reads_extents => {
-                    let Some(page) = self.get_cold_page(entry.location) else {
+                    let Some(page) = self.get_cold_page(entry) else {
                         missing_pages.push(entry.clone());
                         continue;
                     };
