@@ -9,9 +9,9 @@ use cbb_format::{RobotId, StreamKey, Summary};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
-use crate::directory::{Directory, FileId};
+use crate::directory::{Directory, FileId, FileKind};
 use crate::error::ReadError;
-use crate::index::{Entry, IndexFile, Page, Target};
+use crate::index::{Entry, IndexFile, Page, Target, read_all_entries};
 use crate::ranges::{Layer, StreamRanges};
 
 /// The version of every file in the directory. The manifest starts with its checksum and this number.
@@ -37,6 +37,21 @@ pub(crate) struct FileRecord {
     pub garbage_bytes: u64,
     /// The bytes of all blocks, or of all extents in their objects.
     pub block_bytes: u64,
+}
+
+impl FileRecord {
+    /// Fails unless the index `id` has the recorded length. A rebuild replaces an index before its manifest is
+    /// written, and omits the blocks that are unreadable then. It blocks.
+    pub fn check_index(&self, directory: &Directory, id: FileId) -> Result<(), ReadError> {
+        directory.close_file(id, FileKind::Index);
+        match directory.get_length(id, FileKind::Index)? {
+            length if length == self.index_bytes => Ok(()),
+            length => Err(ReadError::Damaged(format!(
+                "length={length}, but the manifest has index_bytes={}",
+                self.index_bytes
+            ))),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +105,13 @@ impl Manifest {
         directory.sync()?;
         let path = Self::get_path(directory);
         (directory.file_system.replace_file(&path, &bytes)).map_err(|error| StoreError::from_write(&path, error))
+    }
+
+    /// Returns the entries of the index `id`, if it is the one that this manifest describes. It blocks.
+    pub fn read_entries(&self, directory: &Directory, id: FileId) -> Result<Vec<Entry>, ReadError> {
+        let entries = read_all_entries(directory, id)?;
+        self.files.get(&id).ok_or(ReadError::Missing)?.check_index(directory, id)?;
+        Ok(entries)
     }
 
     /// Whether the file or the robot of `entry` has been removed.

@@ -11,7 +11,7 @@ use crate::StoreError;
 use crate::block::Block;
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
-use crate::index::{Entry, Node, Page, Search, read_all_entries};
+use crate::index::{Entry, Node, Page, Search};
 use crate::reader::Reader;
 use crate::reread::{reread_damage, run_rereader};
 use crate::table::TableWriter;
@@ -100,7 +100,7 @@ async fn rewrite_file(reader: &Reader, id: FileId) -> Result<(), StoreError> {
     if !catalog.manifest.files.contains_key(&id) {
         return Ok(());
     }
-    let entries = match reader.disk.run_read(move |disk| read_all_entries(&disk.directory, id)).await {
+    let entries = match reader.disk.read_entries(&catalog, id).await {
         Ok(entries) => entries,
         Err(error) => {
             let reason = error.into_reason()?;

@@ -1,5 +1,5 @@
-//! Restores the store's state from its directory. It reads the manifest, the roots of the unmerged
-//! indexes and the unindexed logs, and no other data.
+//! Restores the store's state from its directory. It reads the manifest, the length of each index, the roots
+//! of the unmerged indexes and the unindexed logs, and no other data.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -137,8 +137,10 @@ impl Tables {
         let listed_files = manifest.files.clone();
         let mut repair = Repair::new(&self.disk, Catalog { manifest, ..Catalog::default() });
         for (id, file) in listed_files {
-            if !files.contains(&(id, FileKind::Index)) {
-                repair.rebuild_index(id, "the file is missing".into())?;
+            let result = file.check_index(&self.disk.directory, id);
+            self.disk.directory.close_file(id, FileKind::Index);
+            if let Err(error) = result {
+                repair.rebuild_index(id, error.into_reason()?)?;
             } else if file.data_bytes > 0 && !files.contains(&(id, FileKind::Data)) {
                 repair.discard_file(id)?;
             }

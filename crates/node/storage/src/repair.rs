@@ -3,22 +3,25 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_format::{ChainRange, StreamKey};
+use cbb_format::{ChainRange, SequenceRange, StreamKey};
 
 use crate::block::Block;
-use crate::catalog::{Catalog, UNREAD_BYTES_OFFSET};
+use crate::catalog::{Catalog, Manifest, UNREAD_BYTES_OFFSET};
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
 use crate::error::ReadError;
 use crate::frame::{ScanResult, scan_file};
-use crate::index::{Entry, Interrupt, Search, Snapshot, read_all_entries, read_index};
-use crate::ranges::Branch;
+use crate::index::{Entry, Interrupt, Search, Snapshot, read_index};
+use crate::ranges::{Branch, Layer};
 use crate::table::Table;
 use crate::tables::{CatalogUpdate, Tables};
 use crate::{DamageKind, DamageReport, StoreError};
 
 /// A range whose presence must be checked against the indexes.
 type SuspectRange = (StreamKey, Branch, ChainRange);
+
+/// Sequences that the manifest lists in a layer, and that no index has in that layer or above it.
+pub(crate) type UnindexedRange = (StreamKey, Layer, SequenceRange);
 
 fn list_suspect_ranges(entries: &[Entry]) -> impl Iterator<Item = SuspectRange> {
     (entries.iter()).filter_map(|entry| Some((entry.summary.stream, entry.get_layer()?.branch, entry.summary.range)))
@@ -95,7 +98,7 @@ impl<'a> Repair<'a> {
                 self.suspect_ranges.extend(list_suspect_ranges(&entries).filter(|_| file.garbage_bytes > 0));
                 let table = Table::write_index(self.disk, id, file.data_bytes, entries)?;
                 self.catalog.add_table(table.index, table.data_bytes, &table.entries);
-                if self.catalog.manifest.files[&id].block_bytes != file.block_bytes {
+                if has_unread_bytes || self.catalog.manifest.files[&id].block_bytes != file.block_bytes {
                     let reason = "blocks are unreadable, and so is their index";
                     self.report(DamageKind::Block, id, reason.into(), &[]);
                     self.suspect_all_ranges();
@@ -115,7 +118,7 @@ impl<'a> Repair<'a> {
         if !self.catalog.manifest.files.contains_key(&id) {
             return Ok(());
         }
-        let entries = match read_all_entries(&self.disk.directory, id) {
+        let entries = match self.catalog.manifest.read_entries(&self.disk.directory, id) {
             Ok(entries) => entries,
             Err(error) => return self.rebuild_index(id, error.into_reason()?),
         };
@@ -143,6 +146,20 @@ impl<'a> Repair<'a> {
         }
         self.suspect_ranges.extend(list_suspect_ranges(&entries));
         Ok(())
+    }
+
+    fn discard_unindexed_ranges(&mut self, ranges: &[UnindexedRange]) {
+        if ranges.iter().any(|(_, layer, _)| layer.generation > 0) {
+            self.catalog.reset_import_position();
+        }
+        self.catalog.restored_blocks.clear();
+        self.suspect_streams(&ranges.iter().map(|(stream, ..)| *stream).collect(), &[]);
+        self.reports.push(DamageReport {
+            kind: DamageKind::Block,
+            path: Manifest::get_path(&self.disk.directory).display().to_string(),
+            reason: "it lists ranges that no index has".into(),
+            ranges: ranges.iter().map(|(stream, _, sequences)| (*stream, *sequences)).collect(),
+        });
     }
 
     /// Reads the roots of each index that has no parent.
@@ -208,6 +225,12 @@ impl<'a> Repair<'a> {
 }
 
 impl Disk {
+    /// Runs [`Manifest::read_entries`] for `catalog`.
+    pub async fn read_entries(self: &Arc<Self>, catalog: &Arc<Catalog>, id: FileId) -> Result<Vec<Entry>, ReadError> {
+        let catalog = catalog.clone();
+        self.run_read(move |disk| catalog.manifest.read_entries(&disk.directory, id)).await
+    }
+
     /// Returns an entry for each intact block of a data file. It blocks.
     pub fn scan_entries(&self, id: FileId) -> Result<(Vec<Entry>, ScanResult), ReadError> {
         let mut entries = Vec::new();
@@ -261,6 +284,18 @@ impl Tables {
         self.run_repair(move |repair| match repair.catalog.rebuild_count == rebuild_count {
             true => repair.rebuild_index(id, reason),
             false => Ok(()),
+        })
+        .await
+    }
+
+    /// Takes `ranges` out of the held ranges, unless an index has them by now.
+    pub async fn discard_unindexed_ranges(
+        self: &Arc<Self>,
+        ranges: Vec<UnindexedRange>,
+    ) -> Result<Vec<DamageReport>, StoreError> {
+        self.run_repair(move |repair| {
+            repair.discard_unindexed_ranges(&ranges);
+            Ok(())
         })
         .await
     }

@@ -13,7 +13,7 @@ use crate::catalog::UNREAD_BYTES_OFFSET;
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::index::{Entry, Node, read_all_entries};
+use crate::index::{Entry, Node};
 use crate::insert::insert_records;
 use crate::reader::Reader;
 use crate::tables::CatalogUpdate;
@@ -63,8 +63,7 @@ async fn restore_entry(reader: &Reader, entry: &Entry) -> Result<(), StoreError>
 /// Restores what is readable of the damage in the file `id`. Returns the keys of `damaged_blocks` that hide nothing now.
 async fn restore_file(reader: &Reader, id: FileId) -> Result<Vec<(FileId, u64)>, StoreError> {
     let (catalog, mut restored) = (reader.tables.streams.get_catalog(), Vec::new());
-    let entries = reader.disk.run_read(move |disk| read_all_entries(&disk.directory, id)).await;
-    let entries = entries.map_err(ReadError::into_error)?;
+    let entries = reader.disk.read_entries(&catalog, id).await.map_err(ReadError::into_error)?;
     let damaged = Vec::from_iter(entries.iter().filter(|entry| catalog.manifest.is_damaged(entry)));
     for (entry, result) in damaged.iter().zip(restore_entries(reader, &damaged).await) {
         restored.extend(result.ok().map(|()| (entry.location.file, entry.location.offset)));

@@ -1,8 +1,9 @@
 //! Rereads stored files to find damage before a reader does.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-use cbb_format::{DecodedSegment, Segment, StoredRecord};
+use cbb_format::{DecodedSegment, Segment, SequenceRange, SequenceSet, StoredRecord};
 use cbb_platform::WorkClass;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -11,14 +12,18 @@ use crate::block_read::decode_block;
 use crate::directory::{FileId, FileKind, Location};
 use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::index::{Entry, Node, Page, Target, read_all_entries};
+use crate::index::{Entry, Interrupt, Node, Order, Page, Search, Target};
+use crate::ranges::StreamRanges;
 use crate::reader::Reader;
+use crate::repair::UnindexedRange;
 use crate::{DamageReport, StoreError};
 
 const MAX_CONCURRENT_FILES: usize = 4;
 const READ_BYTES: u64 = 4 << 20;
 /// The pause before each pass, so that a small store is not reread all the time.
 const PASS_INTERVAL: Duration = Duration::from_secs(600);
+/// The pause between a start and the check of the ranges, which reads every index page.
+const RANGE_SCRUB_DELAY: Duration = Duration::from_secs(5);
 
 /// How far a scrub has come.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,13 +75,10 @@ async fn scrub_file(
     id: FileId,
     bytes_per_second: Option<u64>,
 ) -> Result<Vec<DamageReport>, StoreError> {
-    let read_entries = move |disk: &Disk| {
-        (FileKind::ALL.into_iter()).for_each(|kind| disk.directory.close_file(id, kind));
-        read_all_entries(&disk.directory, id)
-    };
+    (FileKind::ALL.into_iter()).for_each(|kind| reader.disk.directory.close_file(id, kind));
     let mut entries = loop {
         let catalog = reader.tables.streams.get_catalog();
-        let error = match reader.disk.run_read(read_entries).await {
+        let error = match reader.disk.read_entries(&catalog, id).await {
             Ok(entries) => break entries,
             Err(error) => error,
         };
@@ -112,6 +114,39 @@ async fn scrub_file(
     }
 }
 
+fn list_unindexed_ranges(search: &mut Search<'_>) -> Result<Vec<UnindexedRange>, Interrupt> {
+    // It visits every block, which takes too long for an async thread.
+    search.get_blocking_access().ok_or(Interrupt::WouldBlock)?;
+    search.reads_extents = false;
+    let (stream, mut indexed) = (search.snapshot.stream, StreamRanges::default());
+    let add_block = |node: Node| {
+        indexed.insert(node.get_layer().expect("a block has a layer"), node.get_summary().range);
+        ControlFlow::Continue(())
+    };
+    search.visit(SequenceRange::ALL, Order::Ascending, |_| true, add_block)?;
+    let mut unindexed = Vec::new();
+    for (layer, range) in search.snapshot.catalog.manifest.streams.get(&stream).into_iter().flat_map(StreamRanges::iter)
+    {
+        let present = indexed.list_sequences(|other| other.branch == layer.branch && other >= layer);
+        let absent = SequenceSet::from_iter([range.sequences]).subtract(&present);
+        unindexed.extend(absent.get_ranges().iter().map(|sequences| (stream, layer, *sequences)));
+    }
+    Ok(unindexed)
+}
+
+/// Compares the manifest's ranges with the indexes, and drops those that no index has, so that peers refill them.
+async fn scrub_ranges(reader: &Reader) -> Result<Vec<DamageReport>, StoreError> {
+    let (streams, mut unindexed) =
+        (Vec::from_iter(reader.tables.streams.get_catalog().manifest.streams.keys().copied()), Vec::new());
+    for stream in streams {
+        unindexed.extend(reader.search(&stream, list_unindexed_ranges).await?);
+    }
+    match unindexed.is_empty() {
+        true => Ok(Vec::new()),
+        false => reader.tables.discard_unindexed_ranges(unindexed).await,
+    }
+}
+
 pub(crate) async fn scrub_files(
     reader: &Reader,
     mut report_progress: impl FnMut(&ScrubProgress) + Send,
@@ -132,13 +167,18 @@ pub(crate) async fn scrub_files(
         progress.checked_bytes += byte_count;
         report_progress(&progress);
     }
+    progress.damage.extend(scrub_ranges(reader).await?);
     Ok(progress)
 }
 
-/// Checks all files in turn, for ever. A restart continues where the last manifest left off.
+/// Checks the ranges once, and then all files in turn, for ever. A restart continues where the last manifest left off.
 pub(crate) async fn run_scrubber(reader: Reader) {
     let tables = &reader.tables;
     let rate = Some(reader.disk.config.scrub_bytes_per_second);
+    tokio::time::sleep(RANGE_SCRUB_DELAY).await;
+    if let Err(error) = scrub_ranges(&reader).await {
+        tracing::warn!(%error, "cannot compare the manifest's ranges with the indexes");
+    }
     loop {
         tokio::time::sleep(PASS_INTERVAL).await;
         let position = tables.files.borrow().scrub_position;

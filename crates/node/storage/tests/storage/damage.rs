@@ -1,8 +1,8 @@
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use cbb_format::codec::compute_checksum;
-use cbb_platform::{FileSystem, MemoryFileSystem};
+use cbb_platform::{FileSystem, MemoryFileSystem, OpenMode};
 use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
 use cbb_storage::{DamageKind, Priority, Store, StoreConfig, StoreError};
 use rand::rngs::StdRng;
@@ -248,5 +248,96 @@ async fn a_damaged_file_is_removed_only_after_it_is_refilled() {
         store.collect_garbage().await.unwrap();
         assert_eq!(list_files(&disk, "data").contains(&file), is_expected);
         insert_chains(&store, &chains).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_loss_while_an_index_is_rebuilt_during_read_errors_loses_nothing() {
+    let (original, chains) = create_filled_disk().await;
+    for (data_path, operation_count) in
+        list_files(&original, "data").iter().flat_map(|(path, _)| (0..12).map(move |count| (path, count)))
+    {
+        println!("data_path={data_path:?}, operation_count={operation_count}");
+        let disk = original.copy_after_power_loss(0);
+        let store = open_store(&disk).await;
+        disk.damage_sector(data_path, 1000, MEDIA_ERRORS[0]);
+        disk.damage_sector(&data_path.with_extension("index"), 0, MEDIA_ERRORS[0]);
+        disk.lock_faults().operations_until_power_loss = Some(operation_count);
+        let _ = store.scrub(|_| ()).await;
+        for seed in 0..2 {
+            let disk = disk.cut_power(seed);
+            disk.restore_sectors();
+            let store = open_store(&disk).await;
+            for chain in &chains {
+                assert_consistent(&store, chain).await;
+            }
+            store.scrub(|_| ()).await.unwrap();
+            assert_complete(&store, &chains).await;
+        }
+    }
+}
+
+/// Returns the path of an index of `disk`, and the result of rebuilding it while a block is unreadable.
+async fn create_incomplete_index(disk: &MemoryFileSystem) -> (PathBuf, Vec<u8>) {
+    let disk = disk.copy_after_power_loss(0);
+    let data_path = list_files(&disk, "data").remove(3).0;
+    let index_path = data_path.with_extension("index");
+    disk.damage_sector(&data_path, 1000, MEDIA_ERRORS[0]);
+    disk.remove_file(&index_path).unwrap();
+    open_store(&disk).await;
+    let contents = disk.read_file(&index_path).unwrap();
+    (index_path, contents)
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_scrub_nor_the_garbage_collector_trusts_an_index_that_the_manifest_does_not_describe() {
+    let (original, chains) = create_filled_disk().await;
+    let (path, contents) = create_incomplete_index(&original).await;
+    for is_scrubbed in [true, false] {
+        let disk = original.copy_after_power_loss(0);
+        let store = open_store(&disk).await;
+        store.remove_robot(chains[2].stream.robot).await.unwrap();
+        let file = disk.open(&path, OpenMode::Write).unwrap();
+        file.set_length(0).and_then(|()| file.write_all_at(&contents, 0)).unwrap();
+        match is_scrubbed {
+            true => drop(store.scrub(|_| ()).await.unwrap()),
+            false => store.collect_garbage().await.unwrap(),
+        }
+        assert_eq!(take_damage_kinds(&store), [DamageKind::Index]);
+        assert_complete(&store, &chains[..2]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ranges_that_no_index_has_are_dropped_after_a_start_and_by_a_scrub() {
+    let (original, chains) = create_filled_disk().await;
+    // The length of the incomplete index is that in the manifest, so only its entries reveal the loss.
+    let (path, contents) = create_incomplete_index(&original).await;
+    let mut padded = contents.clone();
+    let roots_length = u32::from_le_bytes(*contents.last_chunk().unwrap()) as usize;
+    let (roots_offset, length) = (contents.len() - 12 - roots_length, original.read_file(&path).unwrap().len());
+    padded.splice(roots_offset..roots_offset, vec![0; length - contents.len()]);
+    original.replace_file(&path, &padded).unwrap();
+    // The pages of merged indexes would point into the previous contents.
+    for (index_path, _) in list_files(&original, "index") {
+        if original.read_file(&index_path.with_extension("data")).is_err() {
+            original.remove_file(&index_path).unwrap();
+        }
+    }
+    original.sync_directory(Path::new("/store")).unwrap();
+    for is_scrubbed in [true, false] {
+        let mut config = create_small_config();
+        config.scrub_bytes_per_second *= u64::from(!is_scrubbed);
+        let store = open_store_with(&original.copy_after_power_loss(0), config).await;
+        match is_scrubbed {
+            true => assert_eq!(store.scrub(|_| ()).await.unwrap().damage.len(), 1),
+            false => tokio::time::sleep(Duration::from_secs(10)).await,
+        }
+        assert_eq!(take_damage_kinds(&store).last(), Some(&DamageKind::Block));
+        for chain in &chains {
+            assert_consistent(&store, chain).await;
+        }
+        insert_chains(&store, &chains).await;
+        assert_complete(&store, &chains).await;
     }
 }
