@@ -276,6 +276,28 @@ async fn hold_warns_of_an_expiry_that_its_node_has_missed() {
 }
 
 #[tokio::test]
+async fn hold_warns_of_an_expiry_at_a_site_whose_robots_moved_in() {
+    let cluster = TestCluster::start_with(3, NO_ARCHIVE).await;
+    for command in
+        ["site create depot", "robot enroll cart --site depot --robot-dir cart", "robot move cart --site plant"]
+    {
+        cluster.run(command).await.assert_success();
+    }
+    let incident =
+        Incident::record(&cluster, &[json!({"type": "lidar", "payload": 1}), json!({"type": "brake"})]).await;
+    cluster.run("retention set --type lidar --max-age 1s").await.assert_success();
+    let expire_payload = async || {
+        cluster.run("retention apply").await.assert_success();
+        (list_reasons(&run_query(&cluster, &incident.selection).await) == ["cart expired"]).then_some(())
+    };
+    wait_until("the payload has expired", expire_payload).await;
+    for (name, is_expired) in [("lidar", true), ("brake", false)] {
+        let output = cluster.run(&format!("hold create {name} {} --type {name}", incident.selection)).await;
+        assert_eq!(output.assert_success().stderr.contains("already expired"), is_expired, "{name}");
+    }
+}
+
+#[tokio::test]
 async fn rule_is_refused_without_a_confirmed_time() {
     use crate::node_faults::{FAULT_SETTING, set_faults, wait_for_problem};
     let cluster = TestCluster::start_with(3, FAULT_SETTING).await;

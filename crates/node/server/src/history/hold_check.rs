@@ -13,7 +13,7 @@ use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::holds::{SlicedQuery, convert_hold};
+use super::holds::{SlicedQuery, convert_hold, list_held_robots};
 use crate::Node;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(25);
@@ -46,25 +46,36 @@ pub(super) fn register_handler(node: &Arc<Node>) {
     });
 }
 
-/// Returns the robots of the committed `hold` that any replica calls expired. It fails unless a majority answers.
+/// Returns the robots of the committed `hold` that any replica calls expired. It fails unless a majority of
+/// each of their shards answers.
 pub async fn list_expired_robots(node: &Node, hold: HoldSelection) -> Result<BTreeSet<String>, String> {
     let (state, mut robots) = (node.control.get_state(), BTreeSet::new());
     if state.retention.expiries.is_empty() && state.restorations.is_empty() {
         return Ok(robots);
     }
-    let replicas = BTreeSet::from_iter(state.shards.iter_site(hold.site).flat_map(|shard| shard.replicas));
-    let live_replicas = Vec::from_iter(replicas.iter().copied().filter(|id| node.control.is_node_live(*id)));
+    // A robot keeps its shard when it moves to another site.
+    let shard_ids = BTreeSet::from_iter(list_held_robots(&state, &hold).iter().map(|robot| robot.shard));
+    let shards = Vec::from_iter(shard_ids.into_iter().filter_map(|id| state.shards.get(id)));
+    let nodes = BTreeSet::from_iter(shards.iter().flat_map(|shard| shard.list_nodes()));
+    let live_nodes = Vec::from_iter(nodes.into_iter().filter(|id| node.control.is_node_live(*id)));
     for request in [CheckHold::WaitForExpiries, CheckHold::ListExpiredRobots(hold)] {
-        let calls = Vec::from_iter(live_replicas.iter().map(|id| node.mesh.call(*id, &request, CALL_TIMEOUT)));
-        let (mut failure_count, mut cause) = (replicas.len() - live_replicas.len(), "they are down".to_owned());
-        for reply in join_all(calls).await {
+        let calls = Vec::from_iter(live_nodes.iter().map(|id| node.mesh.call(*id, &request, CALL_TIMEOUT)));
+        let (mut responders, mut cause) = (BTreeSet::new(), "they are down".to_owned());
+        for (id, reply) in live_nodes.iter().zip(join_all(calls).await) {
             match reply.map_err(|error| error.to_string()).flatten() {
-                Ok(names) => robots.extend(names),
-                Err(error) => (failure_count, cause) = (failure_count + 1, error),
+                Ok(names) => {
+                    robots.extend(names);
+                    responders.insert(*id);
+                }
+                Err(error) => cause = error,
             }
         }
-        if failure_count > replicas.len().saturating_sub(1) / 2 {
-            return Err(format!("{failure_count} of {} replicas did not answer: {cause}", replicas.len()));
+        for shard in &shards {
+            let replica_count = shard.replicas.len();
+            let failure_count = shard.replicas.iter().filter(|id| !responders.contains(id)).count();
+            if failure_count > (replica_count - 1) / 2 {
+                return Err(format!("{failure_count} of {replica_count} replicas did not answer: {cause}"));
+            }
         }
     }
     Ok(robots)

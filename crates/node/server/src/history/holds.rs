@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_archive::RetentionPlan;
 use cbb_causality::{ClockPolicy, Window};
-use cbb_control_state::{ControlState, HoldSelection};
+use cbb_control_state::{ControlState, HoldSelection, Robot};
 use cbb_evidence::{Answer, Circle, Selection};
 use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
@@ -99,6 +99,15 @@ impl<'a> SlicedQuery<'a> {
     }
 }
 
+/// Returns the robots whose events the selection of `hold` can include.
+pub(super) fn list_held_robots<'a>(state: &'a ControlState, hold: &HoldSelection) -> Vec<&'a Robot> {
+    let (selection, robots) = (convert_hold(state, hold), state.robots.iter_site(hold.site).map(|robot| &**robot));
+    let is_held = |robot: &&Robot| {
+        robot.can_have_events_in(hold.site, hold.from, hold.to) && selection.accepts_robot(&robot.name)
+    };
+    robots.filter(is_held).collect()
+}
+
 /// Adds what `hold` needs to `plan`, or fails if that is not certain.
 pub(super) async fn protect_hold(
     node: &Node,
@@ -108,9 +117,7 @@ pub(super) async fn protect_hold(
 ) -> Result<(), String> {
     let selection = convert_hold(state, hold);
     // A bundle also has the seals of the robots that were elsewhere.
-    let robots = (state.robots.iter_site(hold.site)).filter(|robot| {
-        robot.can_have_events_in(hold.site, hold.from, hold.to) && selection.accepts_robot(&robot.name)
-    });
+    let robots = list_held_robots(state, hold);
     let window =
         Window { from: hold.from.saturating_sub(WINDOW_MARGIN_NS), to: hold.to.saturating_add(WINDOW_MARGIN_NS) };
     let site = state.sites.get(hold.site).ok_or("its site is unknown")?;
