@@ -1,7 +1,7 @@
 //! OpenID Connect login against a mock provider on loopback.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use aws_lc_rs::rsa::{KeyPair, KeySize, PublicKeyComponents};
 use aws_lc_rs::signature::{KeyPair as _, RSA_PKCS1_SHA256};
@@ -20,6 +20,9 @@ use crate::harness::{TestCluster, list_field, wait_until};
 use crate::http::{create_http_client, get_loopback_address, send_request, start_mock_server};
 
 type Parameters = HashMap<String, String>;
+
+/// The provider publishes it with `"use": "enc"`, before its signing key and under the same `kid`.
+static ENCRYPTION_KEY: LazyLock<Arc<ProviderKey>> = LazyLock::new(|| ProviderKey::generate("first"));
 
 struct ProviderKey {
     id: &'static str,
@@ -74,9 +77,15 @@ fn build_provider(issuer: &str, key: Arc<Mutex<Arc<ProviderKey>>>) -> Router {
         let id_token = signing_key.lock().unwrap().sign_token("RS256", &claims);
         (challenge == form["code"]).then(|| Json(json!({ "id_token": id_token }))).ok_or(StatusCode::BAD_REQUEST)
     };
+    let list_keys = async move || {
+        let key = key.lock().unwrap().to_jwk();
+        let mut encryption_key = ENCRYPTION_KEY.to_jwk();
+        (encryption_key["use"], encryption_key["kid"]) = (json!("enc"), key["kid"].clone());
+        Json(json!({"keys": [{"kty": "future"}, encryption_key, key]}))
+    };
     Router::new()
         .route("/.well-known/openid-configuration", get(async move || Json(metadata)))
-        .route("/keys", get(async move || Json(json!({"keys": [{"kty": "future"}, key.lock().unwrap().to_jwk()]}))))
+        .route("/keys", get(list_keys))
         .route("/authorize", get(authorize))
         .route("/token", post(exchange_code))
 }
@@ -146,6 +155,7 @@ async fn refuses_invalid_id_tokens_and_follows_key_rotation() {
         ("iat", claims["exp"].clone(), 401),
         ("iat", json!(1_000_000), 200),
         ("iss", json!("https://example.com"), 401),
+        ("iss", json!([issuer, "https://example.com"]), 401),
         ("email_verified", json!(false), 401),
         ("groups", json!(["staff"]), 403),
     ] {
@@ -160,6 +170,7 @@ async fn refuses_invalid_id_tokens_and_follows_key_rotation() {
     let impostor_token = ProviderKey::generate("first").sign_token("RS256", &claims);
     for token in [
         impostor_token,
+        ENCRYPTION_KEY.sign_token("RS256", &claims),
         second_key.sign_token("RS256", &claims),
         first_key.sign_token("none", &claims),
         first_key.sign_token("HS256", &claims),
@@ -167,10 +178,13 @@ async fn refuses_invalid_id_tokens_and_follows_key_rotation() {
         assert_eq!(call(&token).await.0, 401);
     }
 
-    *published_key.lock().unwrap() = second_key.clone();
-    wait_until("the new key is accepted", async || {
-        (call(&second_key.sign_token("RS256", &claims)).await.0 == 200).then_some(())
-    })
-    .await;
-    assert_eq!(call(&valid_token).await.0, 401);
+    let mut previous_token = valid_token;
+    // The third key has the `kid` of the second.
+    for key in [second_key, ProviderKey::generate("second")] {
+        let token = key.sign_token("RS256", &claims);
+        *published_key.lock().unwrap() = key;
+        wait_until("the new key is accepted", async || (call(&token).await.0 == 200).then_some(())).await;
+        assert_eq!(call(&previous_token).await.0, 401);
+        previous_token = token;
+    }
 }

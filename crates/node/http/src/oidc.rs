@@ -10,7 +10,8 @@ use cbb_api::access::{LoginSettings, Role};
 use cbb_api::external::{ExternalClient, parse_secure_url};
 use cbb_format::NANOSECONDS_PER_SECOND;
 use cbb_server::config::OidcConfig;
-use jsonwebtoken::jwk::Jwk;
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde_json::{Map, Value};
 use tokio::time::Instant;
@@ -18,7 +19,7 @@ use tokio::time::Instant;
 use crate::authentication::Identification;
 use crate::{HttpError, Principal};
 
-/// An unknown key id fetches the provider's keys at most this often.
+/// A token that no known key has signed fetches the provider's keys at most this often.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// After this time the keys are fetched again, so that a withdrawn key stops working.
 const MAX_KEY_AGE: Duration = Duration::from_secs(900);
@@ -37,9 +38,31 @@ impl KeySet {
         self.attempted_at.is_none_or(|time| time.elapsed() > age)
     }
 
-    fn find_key(&self, key_id: Option<&str>) -> Option<&Jwk> {
-        self.keys.iter().find(|key| key_id.is_none() || key.common.key_id.as_deref() == key_id)
+    /// Returns the result of `validation` for `id_token`, or `None` if no key with `key_id` has signed it.
+    fn decode_token(
+        &self,
+        id_token: &str,
+        key_id: Option<&str>,
+        validation: &Validation,
+    ) -> Option<Result<Value, HttpError>> {
+        let keys = self.keys.iter().filter(|key| key_id.is_none() || key.common.key_id.as_deref() == key_id);
+        let mut keys = keys.filter_map(|key| DecodingKey::from_jwk(key).ok());
+        keys.find_map(|key| match jsonwebtoken::decode(id_token, &key, validation) {
+            Ok(token) => Some(Ok(token.claims)),
+            Err(error) => is_claim_error(error.kind()).then(|| Err(build_refusal(error))),
+        })
     }
+}
+
+/// The library checks the claims only after the signature.
+fn is_claim_error(kind: &ErrorKind) -> bool {
+    use ErrorKind::*;
+    matches!(kind, MissingRequiredClaim(_) | InvalidClaimFormat(_) | InvalidIssuer | InvalidAudience | Json(_))
+}
+
+fn is_signing_key(Jwk { common, .. }: &Jwk) -> bool {
+    common.public_key_use.as_ref().is_none_or(|usage| *usage == PublicKeyUse::Signature)
+        && common.key_operations.as_ref().is_none_or(|operations| operations.contains(&KeyOperations::Verify))
 }
 
 /// Verifies the ID tokens of one provider.
@@ -90,7 +113,7 @@ impl OidcVerifier {
         let document: Map<String, Value> = client.get_json(&parse_secure_url(&metadata.jwks_uri)?).await?;
         let keys = document.get("keys").and_then(Value::as_array).ok_or("the key set has no `keys`")?;
         // A key of a type that this library lacks must not hide the others.
-        Ok(keys.iter().filter_map(|key| serde_json::from_value(key.clone()).ok()).collect())
+        Ok(keys.iter().filter_map(|key| serde_json::from_value(key.clone()).ok()).filter(is_signing_key).collect())
     }
 
     async fn refresh_keys(self: Arc<Self>) {
@@ -108,20 +131,28 @@ impl OidcVerifier {
         }
     }
 
-    async fn get_key(self: &Arc<Self>, key_id: Option<&str>) -> Result<DecodingKey, HttpError> {
+    /// Returns the claims of `id_token`. A provider can replace a key and keep its id, or name no id at all.
+    async fn decode_token(
+        self: &Arc<Self>,
+        id_token: &str,
+        key_id: Option<&str>,
+        validation: &Validation,
+    ) -> Result<Value, HttpError> {
         let cached = self.key_set.load_full();
-        if cached.find_key(key_id).is_none() || cached.is_older_than(MAX_KEY_AGE) {
-            // A task of its own completes the attempt even if the client disconnects.
-            tokio::spawn(self.clone().refresh_keys()).await.map_err(HttpError::internal)?;
+        if !cached.is_older_than(MAX_KEY_AGE)
+            && let Some(result) = cached.decode_token(id_token, key_id, validation)
+        {
+            return result;
         }
+        // A task of its own completes the attempt even if the client disconnects.
+        tokio::spawn(self.clone().refresh_keys()).await.map_err(HttpError::internal)?;
         let key_set = self.key_set.load();
-        match (key_set.find_key(key_id), &key_set.error) {
-            (Some(key), _) => DecodingKey::from_jwk(key).map_err(build_refusal),
-            (None, Some(error)) => {
-                Err(HttpError::unavailable(format!("cannot fetch the keys of the OIDC provider: {error}")))
-            }
-            (None, None) => Err(build_refusal("its key is not one of the provider's")),
-        }
+        key_set.decode_token(id_token, key_id, validation).unwrap_or_else(|| {
+            Err(match &key_set.error {
+                Some(error) => HttpError::unavailable(format!("cannot fetch the keys of the OIDC provider: {error}")),
+                None => build_refusal("it is not signed with one of the provider's keys"),
+            })
+        })
     }
 
     /// Checks the signature, issuer, audience and times of `id_token`, and applies the first grant that matches.
@@ -140,8 +171,10 @@ impl OidcVerifier {
         validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
         // The library would compare the times with the machine's clock.
         (validation.validate_exp, validation.validate_nbf) = (false, false);
-        let key = self.get_key(header.kid.as_deref()).await?;
-        let claims: Value = jsonwebtoken::decode(id_token, &key, &validation).map_err(build_refusal)?.claims;
+        let claims = self.decode_token(id_token, header.kid.as_deref(), &validation).await?;
+        if !claims["iss"].is_string() {
+            return Err(build_refusal("its `iss` is not a string"));
+        }
         check_client(&claims, &self.config.client_id)?;
         check_times(&claims, now)?;
 
