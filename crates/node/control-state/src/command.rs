@@ -95,6 +95,8 @@ pub enum Command {
     RecoverReplicas { shard: ShardId, replicas: ReplicaSet },
     /// Ends a restoration, which began no later than `time`. Idempotent.
     CompleteRestoration { time: i64 },
+    /// Revokes every key of `robot` and adds `public_key`, unless the robot has that key already.
+    ReplaceRobotKeys { robot: RobotId, public_key: PublicKey, time: i64 },
 }
 
 impl Command {
@@ -111,6 +113,7 @@ impl Command {
                 | Self::AddRobotKey { .. }
                 | Self::IntroduceRobotKey { .. }
                 | Self::RevokeRobotKey { .. }
+                | Self::ReplaceRobotKeys { .. }
                 | Self::MoveRobot { .. }
                 | Self::RetireRobot { .. }
                 | Self::SetFixedLocation { .. }
@@ -134,7 +137,7 @@ impl Command {
     /// Returns the latest time at which the command, or a part of it, revokes a robot's key.
     pub fn find_revocation_time(&self) -> Option<i64> {
         match self {
-            Self::RevokeRobotKey { time, .. } => Some(*time),
+            Self::RevokeRobotKey { time, .. } | Self::ReplaceRobotKeys { time, .. } => Some(*time),
             Self::Atomic(commands) => commands.iter().filter_map(Self::find_revocation_time).max(),
             _ => None,
         }

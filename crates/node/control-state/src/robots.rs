@@ -342,6 +342,13 @@ impl Robots {
         self.revoke_key(id, Some(public_key.get_id()), revocation.time, revocation.reason)
     }
 
+    pub(crate) fn replace_keys(&mut self, id: RobotId, public_key: PublicKey, time: i64) -> Result<(), CommandError> {
+        if self.get_by_key_id(public_key.get_id()).is_none() {
+            self.revoke_key(id, None, time, "replaced by a new enrolment".to_owned())?;
+        }
+        self.add_key(id, public_key, time)
+    }
+
     pub(crate) fn revoke_key(
         &mut self,
         id: RobotId,

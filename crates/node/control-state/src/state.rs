@@ -185,6 +185,7 @@ impl ControlState {
                 self.robots.introduce_key(robot, public_key, introduced_by, time)
             }
             Command::RevokeRobotKey { robot, key, time, reason } => self.robots.revoke_key(robot, key, time, reason),
+            Command::ReplaceRobotKeys { robot, public_key, time } => self.robots.replace_keys(robot, public_key, time),
             Command::MoveRobot { robot, site, time } => self.move_robot(robot, site, time),
             Command::RetireRobot { robot, time } => self.retire_robot(robot, time),
             Command::SetFixedLocation { robot, location } => self.set_fixed_location(robot, location),

@@ -94,12 +94,8 @@ fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, n
     let is_repeated = state.robots.get_by_public_key(&public_key).is_some_and(|owner| owner.name == robot.name);
     if !is_repeated && let Some(existing) = check_placement(state, &robot.name, &robot.site, replace)? {
         let (robot, time) = (existing.id, now);
-        let revocations = existing.keys.iter().filter(|key| key.revocation.is_none()).map(|key| {
-            Command::RevokeRobotKey { robot, key: Some(key.id), time, reason: "replaced by a new enrolment".to_owned() }
-        });
-        let additions =
-            [Command::AddRobotKey { robot, public_key, time }, Command::RegisterChain { robot, chain, time }];
-        return Ok(Command::Atomic(revocations.chain(additions).collect()));
+        let replace_keys = Command::ReplaceRobotKeys { robot, public_key, time };
+        return Ok(Command::Atomic(vec![replace_keys, Command::RegisterChain { robot, chain, time }]));
     }
     Ok(Command::EnrollRobot(Enrollment {
         name: robot.name.clone(),

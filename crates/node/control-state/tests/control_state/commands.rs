@@ -91,6 +91,23 @@ fn first_revocation_stands() {
 }
 
 #[test]
+fn replacement_revokes_keys_that_are_rotated_meanwhile_and_can_be_repeated() {
+    let mut state = create_state(3, 3);
+    let site = populate_site(&mut state, 0);
+    let robot = enroll_robot(&mut state, site);
+    let rotate = |from, to| {
+        let introduced_by = derive_key(from).get_id();
+        Command::IntroduceRobotKey { robot, public_key: derive_key(to), introduced_by, time: 200 }
+    };
+    let replace = Command::ReplaceRobotKeys { robot, public_key: derive_key(10), time: 100 };
+    for command in [rotate(0, 1), replace.clone(), rotate(1, 2), rotate(10, 11), replace] {
+        state.apply(command).unwrap();
+    }
+    let valid_keys = state.robots.get(robot).unwrap().keys.iter().filter(|key| key.revocation.is_none());
+    assert_eq!(Vec::from_iter(valid_keys.map(|key| key.public_key)), [10, 11].map(derive_key));
+}
+
+#[test]
 fn finding_is_recorded_once_and_listed_for_both_robots() {
     let mut state = create_state(3, 3);
     let site = populate_site(&mut state, 0);
