@@ -5,7 +5,8 @@ use std::sync::Arc;
 use axum::extract::State;
 use cbb_api::access::Permission;
 use cbb_api::operations::{
-    KeyRotation, MembershipAction, MembershipChange, NodeChange, NodeInfo, NodeList, NodeParameters, StopCheck,
+    KeyRotation, MembershipAction, MembershipChange, NodeChange, NodeHealth, NodeInfo, NodeList, NodeParameters,
+    StopCheck,
 };
 use cbb_control_state::{AccessCommand, Command, CommandError, ControlState, Node, NodeStatus, NodeUpdate};
 use cbb_format::PublicKey;
@@ -147,6 +148,12 @@ async fn check_removable(state: &AppState, registry: &ControlState, node: &Node)
             format!("node {name} has not yet handed over the data of {} robot(s)", health.foreign_robot_count)
         }
         Some(_) if is_voter => format!("node {name} still votes in the control plane"),
+        // The holders need only seconds, and `cbb node remove` waits after this status.
+        Some(NodeHealth { foreign_audit_chain_count: count @ 1.., .. }) => {
+            return Err(HttpError::unavailable(format!(
+                "node {name} is handing over {count} chain(s) of the audit log"
+            )));
+        }
         _ => return Ok(()),
     };
     Err(CommandError::Conflict(format!("{message}; `cbb node drain` waits for that")).into())

@@ -71,6 +71,9 @@ pub struct NodeHealth {
     pub incomplete_shards: Vec<u32>,
     /// The robots whose data it holds although their shards have moved to other nodes.
     pub foreign_robot_count: usize,
+    /// The chains of the audit log that it has yet to hand over, if it is draining.
+    #[serde(default)]
+    pub foreign_audit_chain_count: usize,
 }
 
 /// Names a node.

@@ -65,6 +65,40 @@ async fn shards_split_and_follow_joining_and_draining_nodes_under_load() {
 }
 
 #[tokio::test]
+async fn drain_moves_the_audit_log_to_the_remaining_nodes() {
+    let cluster = TestCluster::start_with(6, "").await;
+    for index in 0..3 {
+        let selection = json!({"site": "plant", "from": "2027-01-01T00:00:00Z", "to": "2027-01-01T00:00:30Z"});
+        let client = cluster.nodes.client().with_single_endpoint(index);
+        client.post_json::<Value>("/v1/query", &json!({"selection": selection})).await.unwrap();
+    }
+    let list_entries = async || cluster.run("audit --format json").await.parse_json()["entries"].take();
+    let entries = wait_until("every audit entry is committed", async || {
+        Some(list_entries().await).filter(|it| it.as_array().unwrap().iter().all(|entry| entry["committed"] == true))
+    })
+    .await;
+    for option in ["--no-wait", "--timeout 2m"] {
+        for id in 1..=3 {
+            cluster.run(&format!("node drain node-{id} {option}")).await.assert_success();
+        }
+    }
+    for chain in list_field(&entries, "chain") {
+        let get_path = |index| cluster.nodes.get_node_data_directory(index).join(format!("audit/{chain}.log"));
+        let copy_count = (3..6).filter(|index| get_path(*index).metadata().is_ok_and(|it| it.len() > 0)).count();
+        assert!(copy_count >= 2, "chain={chain} copy_count={copy_count}");
+    }
+    for id in 1..=3 {
+        cluster.run(&format!("node safe-to-stop node-{id} --wait 2m")).await.assert_success();
+        cluster.nodes.kill_node(id - 1).await.unwrap();
+    }
+    for id in 1..=3 {
+        cluster.run(&format!("node remove node-{id}")).await.assert_success();
+    }
+    let later_entries = list_entries().await;
+    assert!(list_field(&entries, "hash").iter().all(|hash| list_field(&later_entries, "hash").contains(hash)));
+}
+
+#[tokio::test]
 async fn dead_leader_gets_its_third_copies_replaced_under_load() {
     let cluster = TestCluster::start_with(4, "").await;
     cluster.run("placement --replacement-grace 5s --min-shard-load 150 --max-shard-load 150").await.assert_success();

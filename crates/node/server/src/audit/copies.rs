@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_archive::EncryptedObjects;
 use cbb_consensus::Control;
-use cbb_control_state::{AuditHead, ControlState};
+use cbb_control_state::{AuditHead, ControlState, NodeStatus};
 use cbb_crypto::sha256;
 use cbb_format::{Hash, NodeId};
 use cbb_platform::{FileSystem, OpenMode, Platform, WorkClass};
@@ -64,16 +64,23 @@ impl Rpc for ListUncommittedHeads {
 
 /// Returns all members, ordered so that the first [`COPY_COUNT`] keep `chain`:
 /// its writer, then nodes of other failure domains by rendezvous hashing. Among those, nodes with the
-/// writer's labels come first, which keeps the copies reachable in a warehouse that is cut off.
+/// writer's labels come first, which keeps the copies reachable in a warehouse that is cut off. Draining nodes come last.
 pub(super) fn rank_holders(state: &ControlState, chain: Hash, writer: NodeId) -> Vec<NodeId> {
     let writer_domain = state.nodes.get(writer).map(|node| &node.failure_domain);
     let writer_labels = state.nodes.get(writer).map(|node| &node.labels);
     let mut members: Vec<_> = state.nodes.iter_members().collect();
     members.sort_by_cached_key(|node| {
         let rank = sha256(&[&chain.0, &node.id.0.to_le_bytes()]);
-        (node.id != writer, Some(&node.failure_domain) == writer_domain, Some(&node.labels) != writer_labels, rank)
+        let is_in_writer_domain = Some(&node.failure_domain) == writer_domain;
+        let is_draining = node.status == NodeStatus::Draining;
+        (is_draining, node.id != writer, is_in_writer_domain, Some(&node.labels) != writer_labels, rank)
     });
     members.iter().map(|node| node.id).collect()
+}
+
+/// Returns the nodes that keep the chain of `head`.
+pub(super) fn list_holders(state: &ControlState, head: &AuditHead) -> Vec<NodeId> {
+    rank_holders(state, head.chain, head.node).into_iter().take(COPY_COUNT).collect()
 }
 
 /// Appends the part of `bytes` that the file lacks, unless that leaves a hole, and returns the length.

@@ -125,7 +125,7 @@ pub(super) fn observe_peers(copies: Arc<Copies>) -> impl Future<Output = ()> {
             let (state, own_id) = (copies.control.get_state(), copies.control.get_node_id());
             let is_observed = |id: &NodeId| {
                 let holders = rank_holders(&state, cbb_crypto::sha256(&[&id.0.to_le_bytes()]), *id);
-                holders.iter().take(COPY_COUNT).skip(1).any(|holder| *holder == own_id)
+                holders.iter().filter(|holder| *holder != id).take(COPY_COUNT - 1).any(|holder| *holder == own_id)
             };
             let nodes = Vec::from_iter(state.nodes.iter_members().map(|node| node.id).filter(is_observed));
             observations.lock().retain(|node, _| nodes.contains(node));

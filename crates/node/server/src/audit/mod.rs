@@ -9,6 +9,7 @@ mod archived;
 mod chain;
 mod copies;
 mod gaps;
+mod handover;
 mod listing;
 mod repair;
 mod writer;
@@ -28,6 +29,8 @@ pub(crate) use archived::ArchivedLengths;
 pub use chain::Act;
 use copies::Copies;
 pub(crate) use gaps::mark_new_disk;
+use handover::Handover;
+pub(crate) use handover::count_sole_copies;
 pub use listing::AuditQuery;
 
 /// Acts that may wait for the disk; further ones are refused.
@@ -72,6 +75,7 @@ pub(crate) struct AuditDirectory {
 pub struct AuditLog {
     queue: mpsc::Sender<QueuedAct>,
     copies: Arc<Copies>,
+    handover: Arc<Handover>,
 }
 
 impl AuditLog {
@@ -98,7 +102,9 @@ impl AuditLog {
         tasks.spawn(gaps::observe_peers(copies.clone()));
         tasks.spawn(repair::restore_copies(copies.clone()));
         tasks.spawn(repair::verify_periodically(copies.clone()));
-        Self { queue, copies }
+        let handover = Handover::new(copies.clone());
+        tasks.spawn(handover.clone().check_periodically());
+        Self { queue, copies, handover }
     }
 
     /// Returns once `act` is durable on two nodes or, if no second one answers, on one.
@@ -138,6 +144,11 @@ impl AuditLog {
     /// Returns how many chains this node has yet to fetch, or `None` until it has checked them after its start.
     pub(crate) fn count_missing_chains(&self) -> Option<usize> {
         self.copies.missing_chain_count.lock().filter(|_| *self.copies.are_heads_loaded.borrow())
+    }
+
+    /// Returns how many chains this node has yet to hand over, if it is draining.
+    pub(crate) fn count_foreign_chains(&self) -> usize {
+        self.handover.list_pending_chains().len()
     }
 
     /// Gathers, verifies and returns the entries that `query` selects.

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::sleep;
 
-use super::copies::{AppendToChain, CALL_TIMEOUT, COPY_COUNT, Copies, CopyState, rank_holders};
+use super::copies::{AppendToChain, CALL_TIMEOUT, Copies, CopyState, list_holders};
 
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
@@ -70,9 +70,9 @@ async fn replicate_head(copies: &Copies, head: &AuditHead) -> bool {
         }
         (length >= head.byte_count).then_some(())
     };
-    let holders = rank_holders(&copies.control.get_state(), head.chain, head.node);
+    let holders = list_holders(&copies.control.get_state(), head);
     let mut missing_count = holders.len().min(2);
-    let mut calls: FuturesUnordered<_> = holders.into_iter().take(COPY_COUNT).map(sync_copy).collect();
+    let mut calls: FuturesUnordered<_> = holders.into_iter().map(sync_copy).collect();
     while missing_count > 0
         && let Some(result) = calls.next().await
     {
@@ -84,9 +84,7 @@ async fn replicate_head(copies: &Copies, head: &AuditHead) -> bool {
 /// Returns the committed heads of the chains that this node should keep.
 fn list_held_heads(copies: &Copies, is_included: impl Fn(&AuditHead) -> bool) -> Vec<AuditHead> {
     let (state, own_id) = (copies.control.get_state(), copies.control.get_node_id());
-    let is_held = |head: &AuditHead| {
-        rank_holders(&state, head.chain, head.node).iter().take(COPY_COUNT).any(|node| *node == own_id)
-    };
+    let is_held = |head: &AuditHead| list_holders(&state, head).contains(&own_id);
     state.access.audit_heads.values().filter(|head| is_included(head) && is_held(head)).cloned().collect()
 }
 

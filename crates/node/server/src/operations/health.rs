@@ -46,6 +46,7 @@ pub(super) fn register_handler(node: &Arc<Node>) {
             is_writable: !matches!(node.store.get_health(), DiskHealth::Full | DiskHealth::Failed),
             incomplete_shards: incomplete_shards.collect(),
             foreign_robot_count: foreign_robots.count(),
+            foreign_audit_chain_count: node.audit.count_foreign_chains(),
         })
     });
 }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::health::fetch_health;
 use crate::Node;
+use crate::audit::count_sole_copies;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -70,15 +71,24 @@ async fn describe_cut_link(node: &Node, state: &ControlState, (from, to): (NodeI
     (!is_connected).then(|| format!("{} does not reach {}", get_name(state, from), get_name(state, to)))
 }
 
-/// `target` can have the last copy of a chain that another node has yet to fetch.
+/// `target` can have the last copy of a chain that another node has yet to fetch, or whose other holders are down.
 async fn list_audit_blockers(node: &Node, state: &ControlState, target: NodeId) -> Vec<String> {
     let peers = state.nodes.iter_members().map(|member| member.id).filter(|peer| *peer != target);
     let check_peer = |peer| async move {
-        let missing_count = node.mesh.call(peer, &CountMissingAuditChains, PROBE_TIMEOUT).await.ok()?.ok()?;
-        (missing_count != Some(0))
-            .then(|| format!("{} has not restored its copies of the audit log", get_name(state, peer)))
+        Some((peer, node.mesh.call(peer, &CountMissingAuditChains, PROBE_TIMEOUT).await.ok()?.ok()?))
     };
-    join_all(Vec::from_iter(peers.map(check_peer))).await.into_iter().flatten().collect()
+    let (replies, health) = tokio::join!(join_all(Vec::from_iter(peers.map(check_peer))), fetch_health(node, [target]));
+    let missing_counts = BTreeMap::from_iter(replies.into_iter().flatten());
+    let describe_peer = |(peer, _)| format!("{} has not restored its copies of the audit log", get_name(state, peer));
+    let incomplete_peers = missing_counts.clone().into_iter().filter(|(_, count)| *count != Some(0));
+    let mut reasons = Vec::from_iter(incomplete_peers.map(describe_peer));
+    if let Some(health) = health.get(&target) {
+        let count =
+            health.foreign_audit_chain_count + count_sole_copies(state, target, &missing_counts.into_keys().collect());
+        let name = get_name(state, target);
+        reasons.extend((count > 0).then(|| format!("{count} chain(s) of the audit log need the copy on {name}")));
+    }
+    reasons
 }
 
 fn get_name(state: &ControlState, node: NodeId) -> &str {
