@@ -2,7 +2,9 @@
 //!
 //! The restored control state can be older or newer than the records that the archive and the disks still have.
 //! So the leader takes the latest round that survives, with the trees and attestations that belong to it.
+//! After a rollback the rounds have two branches, and it takes the one that the witnesses cosigned.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +33,8 @@ const SCANNED_RECORDS_PER_CHAIN: u64 = 512;
 const SCAN_PAGE_BYTES: usize = 8 << 20;
 /// How many rounds from about a tree's time are searched for its root.
 const MAX_ROOT_SEARCH_ROUNDS: usize = 64;
+/// How many of a history's last cosignatures are tried. Their rounds can be lost.
+const MAX_COSIGNATURE_SEARCH_RECORDS: usize = 64;
 /// A finding that is this much older than a round is taken to be logged.
 const FINDING_DELAY_NS: i64 = 86_400 * NANOSECONDS_PER_SECOND;
 
@@ -158,16 +162,77 @@ impl HeadSearch<'_> {
         skip_lost(self.reader.context.read_record(address).await)
     }
 
-    /// Returns the latest history of `kind` that ends with a surviving record of the log, before `end_position`.
+    fn list_last_addresses(&self, kind: HistoryKind) -> Vec<RecordAddress> {
+        self.last_records.iter().filter(|(other, _)| *other == kind).map(|(_, address)| *address).collect()
+    }
+
+    fn set_rounds(&mut self, rounds: &History) {
+        let mut state = self.reader.state.clone();
+        Arc::make_mut(&mut state).transparency.rounds = Arc::new(rounds.clone());
+        self.reader = LogReader::new(self.reader.context, state);
+    }
+
+    /// Returns the most recent rounds among those that have the most recently cosigned one. What only other rounds
+    /// have is logged again, and would lose the time at which it was witnessed.
+    async fn select_rounds(&mut self) -> Result<History, LogError> {
+        let log = self.reader.state.transparency.clone();
+        let mut histories = self.list_histories::<Round>(HistoryKind::Rounds, &log.rounds, u64::MAX).await?;
+        // An earlier restore can have left rounds with higher positions, which its log did not continue.
+        histories.sort_by_key(|history| history.get_latest().map(|link| (link.time_ns, link.number)));
+        histories.reverse();
+        let mut addresses = self.list_last_addresses(HistoryKind::Cosignatures);
+        addresses.extend(log.get_attestations(AttestationKind::Cosignatures).get_latest().map(|link| link.address));
+        let mut matches = Vec::new();
+        for address in addresses {
+            matches.extend(self.find_cosigned_rounds(&histories, address).await?);
+        }
+        let latest = matches.into_iter().max_by_key(|&(time_ns, index)| (time_ns, Reverse(index)));
+        Ok(histories.swap_remove(latest.map_or(0, |(_, index)| index)))
+    }
+
+    /// Returns the time of the last round that the cosignatures up to `address` cover, and the index of the first of
+    /// `histories` that has it.
+    async fn find_cosigned_rounds(
+        &mut self,
+        histories: &[History],
+        mut address: RecordAddress,
+    ) -> Result<Option<(i64, usize)>, LogError> {
+        for _ in 0..MAX_COSIGNATURE_SEARCH_RECORDS {
+            let Some(record) = self.read_surviving::<AttestedCheckpoint>(address).await? else { break };
+            for (index, rounds) in histories.iter().enumerate() {
+                self.set_rounds(rounds);
+                let position = skip_lost(record.body.find_position(&mut self.reader, None).await)?.flatten();
+                if let Some((_, time_ns)) = position {
+                    return Ok(Some((time_ns, index)));
+                }
+            }
+            let Some(previous) = record.history.get_latest() else { break };
+            address = previous.address;
+        }
+        Ok(None)
+    }
+
+    /// Returns the longest of [`Self::list_histories`].
     async fn select_history<T: Positioned>(
         &mut self,
         kind: HistoryKind,
         restored: &History,
         end_position: u64,
     ) -> Result<History, LogError> {
+        let histories = self.list_histories::<T>(kind, restored, end_position).await?.into_iter();
+        Ok(histories.max_by_key(|history| history.get_latest().map(|link| link.log_position)).unwrap_or_default())
+    }
+
+    /// Returns at least one history of `kind`. Each is empty, or ends with a surviving record of the log before
+    /// `end_position`.
+    async fn list_histories<T: Positioned>(
+        &mut self,
+        kind: HistoryKind,
+        restored: &History,
+        end_position: u64,
+    ) -> Result<Vec<History>, LogError> {
         let mut histories = vec![self.truncate_history::<T>(restored.clone(), end_position).await?];
-        let addresses = Vec::from_iter(self.last_records.iter().filter(|(other, _)| *other == kind).map(|(_, it)| *it));
-        for address in addresses {
+        for address in self.list_last_addresses(kind) {
             let Some(record) = self.read_surviving::<T>(address).await? else { continue };
             let mut history = record.history.clone();
             match skip_lost(record.body.find_position(&mut self.reader, None).await)?.flatten() {
@@ -176,14 +241,7 @@ impl HeadSearch<'_> {
             }
             histories.push(history);
         }
-        let get_recency = |history: &History| history.get_latest().map(|link| (link.time_ns, link.number));
-        let get_position = |history: &History| history.get_latest().map(|link| link.log_position);
-        // An earlier restore can have left rounds with higher positions, which its log did not continue.
-        let latest = match kind {
-            HistoryKind::Rounds => histories.into_iter().max_by_key(get_recency),
-            _ => histories.into_iter().max_by_key(get_position),
-        };
-        Ok(latest.unwrap_or_default())
+        Ok(histories)
     }
 
     async fn truncate_history<T: Positioned>(
@@ -275,12 +333,12 @@ impl Context {
         let last_records = futures::future::try_join_all(scans).await?.concat();
         let (log, mut search) =
             (&state.transparency, HeadSearch { reader: LogReader::new(self, state.clone()), last_records });
-        let rounds = search.select_history::<Round>(HistoryKind::Rounds, &log.rounds, u64::MAX).await?;
+        let rounds = search.select_rounds().await?;
         let frontier = match rounds.get_latest() {
             Some(link) => self.read_record::<Round>(link.address).await?.get_extension().compute_frontier(),
             None => Default::default(),
         };
-        Arc::make_mut(&mut search.reader.state).transparency.rounds = Arc::new(rounds.clone());
+        search.set_rounds(&rounds);
 
         let (size, mut trees) = (frontier.get_size(), Vec::new());
         for shard in Vec::from_iter(state.shards.iter().map(|shard| shard.id)) {
@@ -297,7 +355,10 @@ impl Context {
             search.select_history::<AttestedCheckpoint>(HistoryKind::Timestamps, timestamps, size + 1).await?;
 
         let mut logged_finding_count = log.logged_finding_count;
-        if size < log.rounds.get_log_position() {
+        let is_reached = |link: &RecordLink| link.log_position >= log.rounds.get_log_position();
+        let reached = skip_lost(self.find_first_record::<Round>(&rounds, is_reached).await)?.flatten();
+        // Findings that only the restored rounds have are logged again.
+        if reached.map(|(link, _)| link.address) != log.rounds.get_latest().map(|link| link.address) {
             let cutoff = rounds.get_latest().map_or(i64::MIN, |link| link.time_ns.saturating_sub(FINDING_DELAY_NS));
             let findings = (0..logged_finding_count).map_while(|index| state.findings.get_by_index(index));
             logged_finding_count = findings.take_while(|record| record.finding.reported_at < cutoff).count();

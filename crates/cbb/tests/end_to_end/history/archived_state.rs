@@ -154,6 +154,31 @@ async fn rollback_behind_the_archive_is_reported_and_a_restore_undoes_it() {
 }
 
 #[tokio::test]
+async fn restore_after_a_rollback_continues_the_log_that_was_cosigned() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let mut witness = start_witness(&cluster, "insurer").await;
+    save_data_directories(&cluster).await;
+    let incident = Incident::record(&cluster, &[json!({"type": "brake"})]).await;
+    export_until(&cluster, &incident.selection, "before.cbb", "witnessed_before").await;
+    export_until(&cluster, &crate::robot_session::select_since(Timestamp::now()), "all.cbb", "witnessed_before").await;
+    archive_everything(&cluster).await;
+    // Without the witness, only a cosignature from before the rollback can make the bundle verify.
+    witness.kill().await.unwrap();
+    roll_back_data_directories(&cluster).await;
+    let get_log_size = async || cluster.run("log status --format json").await.parse_json()["size"].as_u64();
+    let size = get_log_size().await;
+    let is_reported = async || cluster.run("status").await.stdout.contains("rolled back").then_some(());
+    wait_until("the status has the problem", is_reported).await;
+    cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_success();
+    wait_until("the rolled-back log has a later round", async || (get_log_size().await > size).then_some(())).await;
+
+    cluster.run("backup --output backup").await.assert_success();
+    cluster.nodes.stop().await.unwrap();
+    restore_cluster(&cluster).await;
+    export_until(&cluster, &incident.selection, "after.cbb", "witnessed_before").await;
+}
+
+#[tokio::test]
 async fn rolled_back_cluster_enrols_nobody_without_its_archive_and_keeps_findings_and_holds_through_the_restore() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["door"]).await;
     record_with(&cluster, "door", "", &[]).await;
