@@ -5,9 +5,11 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, IntoResponseParts, Response};
+use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
-use cbb_api::parts::{ExportPlanParameters, FRAMES_MEDIA_TYPE, Frame, QueryPlanRequest};
+use cbb_api::parts::{ExportPlanParameters, FRAMES_MEDIA_TYPE, Frame, QueryPlanParameters, QueryPlanRequest};
 use cbb_api::query::ExportRequest;
+use cbb_evidence::BundleVersion;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::oneshot;
 use utoipa_axum::router::OpenApiRouter;
@@ -66,12 +68,26 @@ async fn plan_query(
     State(state): State<AppState>,
     principal: Principal,
     headers: HeaderMap,
+    Query(parameters): Query<QueryPlanParameters>,
     Json(request): Json<QueryPlanRequest>,
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
+    let version = u8::from(BundleVersion::default());
+    let can_client_evaluate = parameters.bundle_version >= version;
+    if !can_client_evaluate && request.format.is_none() {
+        let message = format!(
+            "this client cannot evaluate version {version} of the bundle format; upgrade the client to the nodes' release"
+        );
+        return Err(HttpError::new(ErrorCode::Conflict, message));
+    }
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let queries = &principal.open_queries(&state);
-    let run = async { Ok(queries.run_client_query(selection, request.format.is_some()).await?) };
+    let run = async {
+        Ok(match can_client_evaluate {
+            true => queries.run_client_query(selection, request.format.is_some()).await?,
+            false => (queries.list_events(selection).await?, false),
+        })
+    };
     let ((), (result, is_for_client)) = tokio::try_join!(audit, run)?;
     audit_other_sites(&state, &principal, "query", result.get_answer()).await?;
     if let Some(format) = request.format.filter(|_| !is_for_client) {

@@ -33,6 +33,14 @@ pub struct QueryPlanRequest {
     pub format: Option<QueryFormat>,
 }
 
+/// The parameters of [`QUERY_PLAN_PATH`].
+#[derive(Clone, Debug, Deserialize)]
+pub struct QueryPlanParameters {
+    /// The latest version of the bundle format that the client evaluates. Clients before version 3 state none.
+    #[serde(default)]
+    pub bundle_version: u8,
+}
+
 /// The parameters of [`EXPORT_PLAN_PATH`].
 #[derive(Clone, Debug, Deserialize)]
 pub struct ExportPlanParameters {

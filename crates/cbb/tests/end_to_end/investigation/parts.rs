@@ -67,6 +67,24 @@ async fn render_json(answer: Box<Answer>) -> Bytes {
 }
 
 #[tokio::test]
+async fn client_of_an_earlier_bundle_version_gets_a_rendered_answer_or_the_upgrade_step() {
+    let cluster = start_with_history().await;
+    let client = cluster.nodes.client();
+    let send_request = async |format| {
+        client
+            .send_request(&Request::post(QUERY_PLAN_PATH, &QueryPlanRequest { selection: select_all(), format }))
+            .await
+    };
+    let mut response = send_request(Some(QueryFormat::Json)).await.unwrap();
+    assert_eq!(response.headers()["content-type"], "application/json");
+    let request = Request::post(QUERY_PATH, &QueryRequest::new(select_all(), QueryFormat::Json));
+    let expected = client.fetch_bytes(&request).await.unwrap();
+    assert_same_lines(&response.read_to_end().await.unwrap(), &expected, &select_all());
+    let error = send_request(None).await.err().unwrap();
+    assert!(error.to_string().contains("upgrade the client"), "{error}");
+}
+
+#[tokio::test]
 async fn client_renders_exactly_what_a_node_does() {
     use QueryFormat::*;
     let cluster = start_with_history().await;
