@@ -2376,6 +2376,8 @@ def check_leaves(robot: Robot, leaves: list[Leaf]) -> None:
     seal_ids = [(seal.chain, seal.sequence, seal.hash) for seal in robot.get_standalone_seals()]
     for chain, sequence, entry_hash in [*robot.entries, *seal_ids]:
         hashes[chain, sequence].add(entry_hash)
+    sealed_ids = [key for key, entry in robot.entries.items() if entry.entry_class == SEALED]
+    sealed_positions = {(chain, sequence) for chain, sequence, _ in sealed_ids + seal_ids}
     forked_chains = {defect.chain for defect in robot.record.defects if defect.reason == "fork"}
     for leaf in leaves:
         subject = f"entry {leaf.last_sequence} of robot {robot.record.name!r}"
@@ -2384,7 +2386,11 @@ def check_leaves(robot: Robot, leaves: list[Leaf]) -> None:
             sequences = range(leaf.first_sequence, leaf.last_sequence)
             is_loaded = any(chain == leaf.chain and s in sequences for chain, s in hashes)
             require(is_loaded, f"the bundle has no entry of the leaf that ends at {subject}")
-        elif leaf.entry_class == SEALED and leaf.chain not in forked_chains:
+        elif (
+            leaf.entry_class == SEALED
+            and leaf.chain not in forked_chains
+            and (leaf.chain, leaf.last_sequence) in sealed_positions
+        ):
             require(leaf.last_hash in last_hashes, f"{subject} was logged with another hash")
 
 

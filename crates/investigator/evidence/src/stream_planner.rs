@@ -26,6 +26,8 @@ const SINGLE_ANCHOR_SPAN_NS: u64 = NANOSECONDS_PER_SECOND as u64;
 pub struct StreamCriteria {
     /// A part of the selected window in which the robot was in the selected site.
     pub window: Window,
+    /// The whole selected window. It can have other stays of the robot, whose entries are needed too.
+    pub selected_window: Window,
     /// As [`Selection::types`].
     pub types: Vec<String>,
     /// As [`Selection::include_system`].
@@ -211,10 +213,10 @@ impl StreamPlanner {
         Some(entries)
     }
 
-    /// Returns the regular records beyond the nearest pose on each side of the window, except those with an anchor.
+    /// Returns the regular records beyond the nearest pose on each side of the selected window, except those with an anchor.
     /// The index has only blocks of records, so it names seconds more than the window needs.
     fn list_unneeded_entries(&self) -> SequenceSet {
-        let (window, count) = (self.criteria.window, self.records.len());
+        let (window, count) = (self.criteria.selected_window, self.records.len());
         let before = (0..self.times.partition_point(|[_, last]| last.interval.is_before(window))).rev();
         let after = self.times.partition_point(|[first, _]| !first.interval.is_after(window))..count;
         let mut unneeded = Vec::new();

@@ -31,6 +31,7 @@ impl Loader<'_> {
         }
         let criteria = StreamCriteria {
             window: selection.window(),
+            selected_window: selection.window(),
             types: selection.types.clone(),
             include_system: selection.include_system,
             regions: self.header.get_area().list_regions().iter().map(|region| region.to_event_region()).collect(),

@@ -2,6 +2,7 @@
 
 use cbb_api::robots::{EnrollRobots, NewRobot, RobotKeys};
 use cbb_format::{ChainId, Compression, SealBody, SegmentBuilder, SigningKey, TimeInterval};
+use jiff::SignedDuration;
 
 use super::*;
 use crate::ingest::raw_robot::RawRobot;
@@ -144,4 +145,62 @@ async fn earlier_window_verifies_after_a_witness_gets_a_new_key_under_its_name()
     let _witness = start_witness(&cluster, "insurer").await;
     export_until(&cluster, &selection, "new-key.cbb", "witnessed_before").await;
     verify_bundle(&cluster, "old-key.cbb", "root.json").await.assert_error(1, "witness");
+}
+
+#[tokio::test]
+async fn export_verifies_after_a_copy_of_the_robot_uploads_under_its_revoked_key() {
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    let start = Timestamp::now();
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    save_events_for(&mut agent, "early", SignedDuration::from_secs(1)).await;
+    let selection = select_since(start);
+    agent.finish().await;
+    let copy =
+        std::process::Command::new("cp").arg("-a").args(["cart", "copy"].map(|it| cluster.get_path(it))).status();
+    assert!(copy.unwrap().success());
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    // The export does not need the end of this boot.
+    save_events_for(&mut agent, "original", SignedDuration::from_secs(12)).await;
+    agent.finish().await;
+    cluster.run("robot enroll cart --site plant --robot-dir new --replace").await.assert_success();
+    run_agent(&cluster, "copy", "", &"{\"type\": \"copied\"}\n".repeat(300)).await;
+    export_until(&cluster, &selection, "early.cbb", "witnessed_before").await;
+}
+
+/// Saves events of `event_type` until `duration` has passed, and returns their number.
+async fn save_events_for(agent: &mut RunningAgent, event_type: &str, duration: SignedDuration) -> usize {
+    let (end, mut count) = (Timestamp::now() + duration, 0);
+    while Timestamp::now() < end {
+        agent.save_event(json!({"type": event_type})).await;
+        count += 1;
+    }
+    count
+}
+
+#[tokio::test]
+async fn large_export_has_both_stays_of_a_robot_that_returned() {
+    let cluster = TestCluster::start().await;
+    cluster.run("site create depot").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    let start = Timestamp::now();
+    let mut cart = RunningAgent::start(&cluster, "cart", "");
+    let first_count = save_events_for(&mut cart, "first", SignedDuration::from_secs(6)).await;
+    cluster.run("robot move cart --site depot").await.assert_success();
+    let first_duration = Timestamp::now().duration_since(start);
+    save_events_for(&mut cart, "away", SignedDuration::from_secs(2)).await;
+    cluster.run("robot move cart --site plant").await.assert_success();
+    save_events_for(&mut cart, "second", first_duration).await;
+    for _ in 0..25_000 {
+        cart.send_request(json!({"type": "scan"})).await;
+    }
+    save_events_for(&mut cart, "second", SignedDuration::from_secs(2)).await;
+    cart.finish().await;
+
+    export_once(&cluster, &format!("--site plant --from {start} --to {}", Timestamp::now())).await;
+    let answer = run_query(&cluster, "--bundle once.cbb --trust-root root.json").await;
+    let types = list_field(&answer["events"], "type");
+    assert_eq!(types.iter().filter(|event_type| **event_type == "first").count(), first_count);
+    assert!(!list_field(&answer["incomplete"], "reason").contains(&"backlog_pending"), "{}", answer["incomplete"]);
 }

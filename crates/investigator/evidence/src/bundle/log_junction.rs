@@ -312,7 +312,9 @@ fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError>
         )));
     }
     let at_end = || branches().filter_map(|branch| Some(branch.get_hash(branch.search(last)?, &robot.segments)));
-    let has_entry = at_end().next().is_some() || seals().any(|seal| seal.sequence == last);
+    // A salvaged tail or a revoked copy can have other entries at sealed sequences, without a fork.
+    let has_entry = branches().any(|branch| branch.class == StreamClass::Sealed && branch.search(last).is_some())
+        || seals().any(|seal| seal.sequence == last);
     let is_equal = at_end().any(|hash| hash.0 == leaf.last_hash)
         || seals().any(|seal| (seal.sequence, seal.hash.0) == (last, leaf.last_hash));
     let is_forked = robot.record.defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));

@@ -49,6 +49,7 @@ pub fn record_cart(name: &str, event_count: i64) -> Robot {
 fn plan_stream(header: &EvidenceHeader, robot: &Robot, segments: &[EvidenceSegment]) -> Option<StreamedEntries> {
     let criteria = StreamCriteria {
         window: header.selection.window(),
+        selected_window: header.selection.window(),
         types: header.selection.types.clone(),
         include_system: header.selection.include_system,
         regions: header.get_area().list_regions().iter().map(|region| region.to_event_region()).collect(),

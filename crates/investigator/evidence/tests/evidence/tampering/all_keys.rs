@@ -93,7 +93,7 @@ impl Suite {
             "edited-as-unsealed",
             "An edited chain is passed off as a salvaged tail",
             2,
-            "history was rewritten",
+            "\"forklift\" is not in a checkpoint",
             file,
         );
         let file =

@@ -1,10 +1,15 @@
 //! Forgeries that keep every witnessed hash, and attack what the log binds only indirectly.
 
-use cbb_evidence::{BundleContents, DefectRecord, EntryReference, EvidenceSegment, Reason, RobotEvidence, Selection};
+use cbb_evidence::{
+    BundleContents, DefectRecord, EntryReference, EvidenceSegment, Reason, Redaction, RobotEvidence, Selection,
+};
 use cbb_format::{Compression, DecodedSegment, Seal, SegmentBuilder, StreamClass};
+use cbb_merkle::RangeLeaf;
 
 use crate::incident::{CART, FORKLIFT, PICKER, record_incident, select_dock};
-use crate::recorder::{self, EXPORT_TIME, create_proofs, export_witnessed, parse, to_strings};
+use crate::recorder::{
+    self, EXPORT_TIME, create_proofs, evaluate_all, export_answer, export_witnessed, parse, select, to_strings,
+};
 use crate::robot::{Input, Robot, derive_key};
 use crate::{SECOND, at};
 
@@ -51,6 +56,7 @@ impl Suite {
         self.add_time_forgeries(robots, witnessed);
         self.add_identity_forgeries(robots, witnessed);
         self.add_labelled_forgeries(robots, witnessed);
+        self.add_side_branch_cases();
 
         let file = forge_consistently(&export_witnessed(&record_incident("accelerate"), select_dock()), |contents| {
             contents.log_proofs = open(witnessed).log_proofs;
@@ -68,6 +74,48 @@ impl Suite {
         });
         let description = "Invented events are added beside the true ones, as a salvaged tail";
         self.reject("inserted-as-unsealed", description, 2, "\"forklift\" is not in a checkpoint", file);
+    }
+
+    /// The bundle has a branch of another class at the end of a sealed leaf, and not the sealed entry there.
+    fn add_side_branch_cases(&mut self) {
+        let export_cart = |class, class_code, logged_type| {
+            let mut cart = Robot::start("cart");
+            cart.anchor(at(1000));
+            let (mut copy, mut logged) = (cart.clone(), cart.clone());
+            for (robot, event_type) in [(&mut cart, "brake"), (&mut logged, logged_type)] {
+                robot.record(at(2000), Input::new(event_type));
+                robot.anchor(at(9000));
+            }
+            let last_sequence = logged.record(at(20_000), Input::new("later")).sequence;
+            logged.anchor(at(21_000));
+            for index in 0..5 {
+                copy.record(at(3000 + index), Input::new("copied"));
+            }
+            if class == StreamClass::Unsealed {
+                copy.salvage()
+            } else {
+                copy.seal()
+            }
+            copy.segments.drain(..copy.segments.len() - 1);
+            copy.segments[0].class = class;
+            cart.segments.extend(copy.segments.clone());
+            let mut leaves = vec![RangeLeaf { class: class_code, ..recorder::list_leaves(&copy)[0] }];
+            for segment in logged.segments.clone() {
+                logged.segments = vec![segment];
+                leaves.extend(recorder::list_leaves(&logged));
+            }
+            assert!(leaves.iter().any(|leaf| leaf.first_sequence == last_sequence));
+            let robots = [cart];
+            let proofs = create_proofs(&leaves, &robots, &WITNESSES, EXPORT_TIME);
+            export_answer(&evaluate_all(&robots, select(1500, 8000)), Redaction::default(), &proofs)
+        };
+        let description = "A copy of a robot uploaded other entries under a revoked key";
+        self.accept("revoked-copy", description, 2, export_cart(StreamClass::AfterRevocation, 1, "brake"));
+        let description = "A robot lost its salvaged tail, and sealed other entries at those sequences";
+        self.accept("lost-salvaged-tail", description, 2, export_cart(StreamClass::Unsealed, 2, "brake"));
+        let description = "The sealed branch beside a salvaged tail is not the one that was logged";
+        let file = export_cart(StreamClass::Unsealed, 2, "accelerate");
+        self.reject("resigned-beside-salvaged-tail", description, 0, "history was rewritten", file);
     }
 
     fn add_time_forgeries(&mut self, robots: &[Robot], witnessed: &[u8]) {
