@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
+use cbb_format::{NameHash, SequenceRange, SequenceSet, Summary, SummaryFlags};
 use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex};
 
 use crate::messages::StreamSearch;
@@ -43,7 +43,13 @@ pub(crate) fn add_retained(
     let anchors = index.find_anchors(ranges.get_ranges())?;
     ranges.get_ranges().iter().chain(&anchors).for_each(|&range| search.needed.insert(range));
 
-    let has_overflow = |summary: &Summary| summary.flags.intersects(SummaryFlags::OVERFLOW);
+    // A tombstone keeps the types of its entries, and not their flags.
+    let overflow_type = NameHash::new(cbb_format::system::OVERFLOW);
+    let has_overflow = |summary: &Summary| {
+        summary.flags.intersects(SummaryFlags::OVERFLOW)
+            || (summary.flags.intersects(SummaryFlags::EXPIRED)
+                && (summary.types.contains(&overflow_type) || cbb_format::loss::is_declared(summary)))
+    };
     search.retained_span = Some(since_oldest);
     let mut unsearched = Some(since_oldest);
     // The first block can have its overflow after `start`.

@@ -1,6 +1,7 @@
-//! What retention leaves of a held answer.
+//! What retention leaves of a held or later answer.
 
 use super::*;
+use crate::robot_session::RunningAgent;
 
 #[tokio::test]
 async fn zone_hold_beyond_the_memory_limit_keeps_what_a_robot_cited_before_it_entered() {
@@ -28,4 +29,31 @@ async fn zone_hold_beyond_the_memory_limit_keeps_what_a_robot_cited_before_it_en
     assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
     let answer = run_query(&cluster, &format!("{selection} --type follow")).await;
     assert_eq!(list_types(&answer["events"]), ["order*", "follow"]);
+}
+
+#[tokio::test]
+async fn retained_value_stays_unconfirmed_after_the_overflow_has_expired() {
+    let robots = ["dropping", "healthy"];
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &robots).await;
+    for robot in robots {
+        record_with(&cluster, robot, "", &[json!({"type": "speed_limit", "retained": true})]).await;
+    }
+    // The log's leaf of the retained entry, whose headers stay, then ends before the overflow.
+    wait_until_logged(&cluster, &close_window(&cluster, Timestamp::now(), &robots).await).await;
+    let mut agent = RunningAgent::start(&cluster, "dropping", "");
+    agent.send_request(json!({"command": "report_dropped_events", "event_count": 1, "age_ms": 0})).await;
+    agent.finish().await;
+    close_window(&cluster, Timestamp::now(), &robots).await;
+    cluster.run("retention set --other-types --max-age 20d").await.assert_success();
+    advance_clocks(&cluster, 40).await;
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+
+    let selection = format!("--site plant --from {} --to {}", get_shifted_time(30), get_shifted_time(31));
+    for robot in robots {
+        record_with(&cluster, robot, "", &[]).await;
+    }
+    let answer = run_query(&cluster, &selection).await;
+    assert_eq!(list_types(&answer["events"]), ["speed_limit*"; 2]);
+    let findings = answer["findings"].as_array().unwrap().iter().filter(|it| it["kind"] == "retained_unconfirmed");
+    assert_eq!(Vec::from_iter(findings.map(|finding| &finding["robot"])), ["dropping"], "{}", answer["findings"]);
 }
