@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness.cluster import wait_until
+from harness.cluster import CBB, wait_until
 
 DIRECTORY_ARCHIVE = '[archive]\ndirectory = "ARCHIVE"\n'
 
@@ -166,11 +166,9 @@ class Witness:
 
     def restart_process(self):
         """Starts the witness with the cluster's current trust root."""
-        import system
-
         self.__exit__()
         command = [
-            system.CBB,
+            CBB,
             "witness",
             "serve",
             "--data-dir",

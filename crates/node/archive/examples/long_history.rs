@@ -32,7 +32,7 @@ async fn main() -> anyhow::Result<()> {
     let day_count: Option<u64> = std::env::args().nth(2).map(|text| text.parse()).transpose()?;
     let injected_read_delay = Duration::from_millis(if day_count.is_some() { 0 } else { 30 });
     let options = ArchiveOptions { injected_read_delay, ..ArchiveOptions::default() };
-    let (start, backend) = (Instant::now(), Backend::new_directory(&directory, "archive")?);
+    let (start, backend) = (Instant::now(), Backend::new_directory(&directory, "archive"));
     let (store, archive) =
         open_node(Platform::system(), StoreConfig::new(directory.join("store")), backend, options).await;
     if let Some(day_count) = day_count {

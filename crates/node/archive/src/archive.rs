@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cbb_format::{FormatError, RobotId, StoredRecord, Timestamp};
+use cbb_format::{FormatError, RobotId, ShardId, StoredRecord, Timestamp};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_storage::cold::{ColdError, ColdTier, Extent, ObjectName};
 use cbb_storage::{DamageReport, ScrubProgress, Store, StoreError};
@@ -252,7 +252,7 @@ async fn run_schedule(context: Arc<Context>) {
     let mut deadlines = [Instant::now(); 3];
     loop {
         tokio::time::sleep(context.options.interval / TICKS_PER_INTERVAL).await;
-        let error = context.run_due_work(&mut deadlines).await.err();
+        let error = context.cancel_if_stalled(context.run_due_work(&mut deadlines)).await.err();
         let mut stats = context.stats.lock();
         if let Some(error) = &error {
             tracing::warn!(%error, "archiving failed; the records stay on the replicas");
@@ -344,7 +344,7 @@ impl Archive {
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
         let pass = Pass { received_before, retention: None, is_dry_run: false };
-        self.context.run_pass(pass, report_progress).await
+        self.context.cancel_if_stalled(self.context.run_pass(pass, report_progress)).await
     }
 
     /// Applies `plan` now, or with `is_dry_run` only counts what it would delete.
@@ -354,7 +354,7 @@ impl Archive {
         is_dry_run: bool,
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
-        self.context.apply_retention(plan, is_dry_run, report_progress).await
+        self.context.cancel_if_stalled(self.context.apply_retention(plan, is_dry_run, report_progress)).await
     }
 
     /// Returns once each expiry that this node has logged is in the catalogue, or has failed.
@@ -369,8 +369,23 @@ impl Archive {
 
     /// Imports what other nodes have committed, and frees the local copies at once.
     pub async fn release_copies(&self) -> Result<(), ArchiveError> {
+        let release = async {
+            self.context.import_entries(&[]).await?;
+            Ok(self.context.store.collect_garbage().await?)
+        };
+        self.context.cancel_if_stalled(release).await
+    }
+
+    /// Returns those of the objects `ids` that this node's complete index of `shard` refers to.
+    pub async fn select_indexed_objects(
+        &self,
+        shard: ShardId,
+        ids: &BTreeSet<u64>,
+    ) -> Result<BTreeSet<u64>, ArchiveError> {
         self.context.import_entries(&[]).await?;
-        Ok(self.context.store.collect_garbage().await?)
+        let view = self.context.cluster.list_shards().into_iter().find(|view| view.id == shard);
+        let view = view.ok_or_else(|| ArchiveError::Config(format!("this node is no replica of shard {shard}")))?;
+        Ok(&self.context.list_shard_objects(&view).await? & ids)
     }
 
     /// Verifies this node's files, and the extents and catalogues of the shards that it writes.
@@ -378,11 +393,19 @@ impl Archive {
         &self,
         mut report_progress: impl FnMut(&ScrubProgress) + Send,
     ) -> Result<ScrubProgress, ArchiveError> {
-        let mut progress = self.context.store.scrub(&mut report_progress).await?;
-        let _pass_lock = self.context.pass_lock.lock().await;
-        self.context.scrub_archive(&mut progress, report_progress).await?;
-        self.context.objects.check_version_listing().await?;
-        Ok(progress)
+        let context = &self.context;
+        let mut report_progress = |progress: &ScrubProgress| {
+            context.record_progress();
+            report_progress(progress);
+        };
+        let scrub = async {
+            let mut progress = context.store.scrub(&mut report_progress).await?;
+            let _pass_lock = context.pass_lock.lock().await;
+            context.scrub_archive(&mut progress, report_progress).await?;
+            context.objects.check_version_listing().await?;
+            Ok(progress)
+        };
+        context.cancel_if_stalled(scrub).await
     }
 
     /// Returns the counters.

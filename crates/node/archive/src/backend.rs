@@ -47,15 +47,16 @@ pub struct Backend(Location);
 
 #[derive(Debug, Clone)]
 enum Location {
-    /// A store that all nodes reach, and its root if it is a directory.
-    Shared(Arc<dyn ObjectStore>, Option<PathBuf>),
-    Bucket(Arc<dyn ObjectStore>, Arc<VersionLister>),
+    /// A store that all nodes reach.
+    Shared(Arc<dyn ObjectStore>, Option<Arc<VersionLister>>),
+    /// A directory that all nodes mount, and the prefix in it. It is opened on first use, so it may be mounted later.
+    Mounted(PathBuf, String, OnceLock<Arc<dyn ObjectStore>>),
     /// A directory of this node, which is created on first use.
     Private(PathBuf, OnceLock<Arc<dyn ObjectStore>>),
 }
 
-fn open_directory(directory: &Path) -> object_store::Result<Arc<dyn ObjectStore>> {
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(true)))
+fn open_directory(directory: &Path) -> object_store::Result<LocalFileSystem> {
+    Ok(LocalFileSystem::new_with_prefix(directory)?.with_fsync(true))
 }
 
 fn describe_error(error: impl ToString) -> ArchiveError {
@@ -73,10 +74,9 @@ impl Backend {
         Self(Location::Shared(Arc::new(PrefixStore::new(store, prefix)), None))
     }
 
-    /// Uses `directory`, which all nodes mount. It must exist.
-    pub fn new_directory(directory: &Path, prefix: &str) -> Result<Self, ArchiveError> {
-        let store = PrefixStore::new(open_directory(directory).map_err(describe_error)?, prefix);
-        Ok(Self(Location::Shared(Arc::new(store), Some(directory.join(prefix)))))
+    /// Uses `directory`, which all nodes mount. Requests fail while it is missing.
+    pub fn new_directory(directory: &Path, prefix: &str) -> Self {
+        Self(Location::Mounted(directory.to_owned(), prefix.to_owned(), OnceLock::new()))
     }
 
     /// Uses a bucket. No request is sent yet.
@@ -111,7 +111,7 @@ impl Backend {
             None => builder,
         };
         let store = PrefixStore::new(builder.build().map_err(describe_error)?, prefix);
-        Ok(Self(Location::Bucket(Arc::new(store), versions.into())))
+        Ok(Self(Location::Shared(Arc::new(store), Some(versions.into()))))
     }
 
     pub(crate) fn is_shared(&self) -> bool {
@@ -119,7 +119,7 @@ impl Backend {
     }
 
     pub(crate) fn get_version_lister(&self) -> Option<&VersionLister> {
-        if let Location::Bucket(_, lister) = &self.0 { Some(lister) } else { None }
+        if let Location::Shared(_, lister) = &self.0 { lister.as_deref() } else { None }
     }
 
     /// Whether this is a private directory that nothing has been written to.
@@ -130,8 +130,9 @@ impl Backend {
     /// Returns the file of the object at `path`, if the objects are in a directory.
     pub(crate) fn get_file_path(&self, path: &str) -> Option<PathBuf> {
         match &self.0 {
-            Location::Shared(_, Some(directory)) | Location::Private(directory, _) => Some(directory.join(path)),
-            Location::Shared(_, None) | Location::Bucket(..) => None,
+            Location::Shared(..) => None,
+            Location::Mounted(directory, prefix, _) => Some(directory.join(prefix).join(path)),
+            Location::Private(directory, _) => Some(directory.join(path)),
         }
     }
 
@@ -146,18 +147,22 @@ impl Backend {
         }
     }
 
-    pub(crate) fn get_store(&self) -> object_store::Result<&Arc<dyn ObjectStore>> {
-        let (directory, store) = match &self.0 {
-            Location::Shared(store, _) | Location::Bucket(store, _) => return Ok(store),
-            Location::Private(directory, store) => (directory, store),
-        };
-        if let Some(store) = store.get() {
-            return Ok(store);
+    pub(crate) async fn get_store(&self) -> object_store::Result<&Arc<dyn ObjectStore>> {
+        let describe = |reason: String| object_store::Error::Generic { store: "directory", source: reason.into() };
+        match &self.0 {
+            Location::Shared(store, _) => Ok(store),
+            Location::Mounted(.., store) | Location::Private(_, store) if let Some(store) = store.get() => Ok(store),
+            Location::Mounted(directory, prefix, store) => {
+                let directory = directory.clone();
+                let opened = tokio::task::spawn_blocking(move || open_directory(&directory)).await?;
+                let opened = opened.map_err(|error| describe(format!("{error}; check the mount")))?;
+                Ok(store.get_or_init(|| Arc::new(PrefixStore::new(opened, prefix.as_str()))))
+            }
+            Location::Private(directory, store) => {
+                SystemFileSystem.create_directories(directory).map_err(|error| describe(error.to_string()))?;
+                let opened = open_directory(directory)?;
+                Ok(store.get_or_init(|| Arc::new(opened)))
+            }
         }
-        SystemFileSystem
-            .create_directories(directory)
-            .map_err(|error| object_store::Error::Generic { store: "private directory", source: error.into() })?;
-        let opened = open_directory(directory)?;
-        Ok(store.get_or_init(|| opened))
     }
 }

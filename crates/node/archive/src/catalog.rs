@@ -51,6 +51,11 @@ impl EntryName {
         COPY_PREFIXES.map(|prefix| format!("{prefix}/{shard}/{:012}-{:016x}", self.0, self.1))
     }
 
+    /// Whether the ascending `names` skip a number.
+    pub fn has_gap(names: &[Self]) -> bool {
+        names.iter().try_fold(0, |next, name| (name.0 <= next).then_some(name.0 + 1)).is_none()
+    }
+
     fn parse(path: &str) -> Option<Self> {
         let (number, suffix) = path.rsplit_once('/')?.1.split_once('-')?;
         Some(Self(number.parse().ok()?, u64::from_str_radix(suffix, 16).ok()?))
@@ -224,6 +229,7 @@ impl Context {
             false => replaced.contains(&get_extent_id(extent)).then(|| extent.object.clone()),
         };
         let find_missing = |object: Arc<ObjectName>| async move {
+            self.record_progress();
             Ok::<_, ArchiveError>((!self.objects.confirm_object(&object).await?).then(|| object.path.clone()))
         };
         let objects: BTreeSet<_> = extents.iter().filter_map(get_required_object).collect();

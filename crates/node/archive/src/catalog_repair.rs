@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_format::ShardId;
+use cbb_format::{ShardId, Timestamp};
 use cbb_storage::cold::ObjectName;
 use cbb_storage::{DamageKind, DamageReport};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,7 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::archive::Context;
 use crate::catalog::{COPY_PREFIXES, CatalogEntry, EntryName, ExtentId, MAX_CONCURRENT_READS, get_extent_id};
 use crate::envelope::encode_envelope;
-use crate::objects::{get_shard_prefix, parse_object_id};
+use crate::objects::{get_object_path, get_shard_prefix, parse_object_id};
+use crate::orphans::UploadMarker;
 use crate::{ArchiveError, ShardView};
 
 impl Context {
@@ -65,6 +66,43 @@ impl Context {
             }
         }
         Ok(())
+    }
+
+    /// Returns those of the objects `ids` that no replica of `relatives` refers to.
+    pub async fn select_unused_objects(
+        &self,
+        relatives: &[ShardId],
+        mut ids: BTreeSet<u64>,
+    ) -> Result<BTreeSet<u64>, ArchiveError> {
+        for &shard in relatives {
+            if !ids.is_empty() {
+                let indexed = self.cluster.select_indexed_objects(shard, &ids).await.map_err(|reason| {
+                    ArchiveError::Request { operation: "list the users of", path: get_shard_prefix(shard), reason }
+                })?;
+                ids = &ids - &indexed;
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Writes a permanent upload marker for each object of `shard` that neither an entry nor an index names, so that it
+    /// stops no import. The object stays, because that does not prove that it has no events of its own.
+    pub async fn mark_unused_objects(&self, shard: &ShardView) -> Result<Vec<DamageReport>, ArchiveError> {
+        let mut objects = self.list_committed_objects(std::slice::from_ref(shard)).await?;
+        let sources = [&shard.relatives[..], &self.list_forgotten_shards().await?].concat();
+        let named = BTreeSet::from_iter(self.list_named_extents(sources).await?.into_iter().map(|extent| extent.0));
+        let indexed = self.list_shard_objects(shard).await?;
+        // The objects of a forgotten shard can have any shard's robots.
+        objects
+            .retain(|id, path| !named.contains(id) && !indexed.contains(id) && *path == get_object_path(shard.id, *id));
+        let mut reports = Vec::new();
+        for object_id in self.select_unused_objects(&shard.relatives, objects.into_keys().collect()).await? {
+            self.write_marker(UploadMarker { shard: shard.id, object_id, started_at: Timestamp::MAX }).await?;
+            let path = get_object_path(shard.id, object_id);
+            let reason = "no catalogue entry and no replica refers to it; it is marked as unused".into();
+            reports.push(DamageReport { kind: DamageKind::RepairedArchive, path, reason, ranges: Vec::new() });
+        }
+        Ok(reports)
     }
 
     /// Restores each copy of an entry from the other, or from a noncurrent version. Only the original's damage is

@@ -1,5 +1,7 @@
 //! What the archive needs to know of the cluster.
 
+use std::collections::BTreeSet;
+
 use async_trait::async_trait;
 use cbb_format::{Hash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval, Timestamp};
 use cbb_storage::DamageReport;
@@ -62,6 +64,9 @@ pub trait Cluster: Send + Sync {
     async fn archive_registry(&self) -> Result<(), ArchiveError> {
         Ok(())
     }
+
+    /// Returns those of the objects `ids` that a replica of `shard` refers to. It must fail without a quorum.
+    async fn select_indexed_objects(&self, shard: ShardId, ids: &BTreeSet<u64>) -> Result<BTreeSet<u64>, String>;
 
     /// Returns an interval that contains the present time, if two nodes' clocks agree.
     fn get_confirmed_time(&self) -> Option<TimeInterval>;

@@ -9,11 +9,14 @@ use parking_lot::Mutex;
 
 use crate::ArchiveError;
 use crate::archive::Context;
-use crate::catalog::{Cursor, get_extent_id};
+use crate::catalog::{Cursor, EntryName, get_extent_id};
 use crate::objects::{OBJECTS_PREFIX, get_parity_path, get_shard_prefix, parse_object_id};
 
 /// For each catalogue, the entries up to which no remaining object has a replaced extent.
 pub(crate) type CollectedCatalogs = Mutex<BTreeMap<ShardId, Cursor>>;
+
+/// The paths of objects, by id.
+type Garbage = BTreeMap<u64, String>;
 
 /// What the catalogues say of objects, by id.
 #[derive(Default)]
@@ -25,6 +28,8 @@ pub(crate) struct ObjectUsage {
     /// The other extents of the objects in which higher generations cover an extent. The index lacks
     /// those that duplicate another primary's, so they are identified by their sequences.
     pub remainders: BTreeMap<StreamKey, SequenceSet>,
+    /// Whether an entry is damaged or missing, so that an object can have extents that no entry names.
+    has_lost_entry: bool,
     /// The ends of the catalogues that were read.
     cursors: BTreeMap<ShardId, Cursor>,
 }
@@ -36,14 +41,17 @@ impl Context {
         self.objects.delete(path).await
     }
 
-    /// Deletes the objects below `prefix` whose ids satisfy `is_garbage`, and returns their number.
-    async fn delete_objects(&self, prefix: &str, is_garbage: impl Fn(u64) -> bool) -> Result<u64, ArchiveError> {
-        let mut paths = self.objects.list(prefix, None).await?;
-        paths.retain(|path| parse_object_id(path).is_some_and(&is_garbage));
-        for path in &paths {
+    /// Returns the paths, by id, of the objects below `prefix` whose ids satisfy `is_garbage`.
+    async fn list_garbage(&self, prefix: &str, is_garbage: impl Fn(u64) -> bool) -> Result<Garbage, ArchiveError> {
+        let paths = self.objects.list(prefix, None).await?.into_iter();
+        Ok(paths.filter_map(|path| Some((parse_object_id(&path).filter(|id| is_garbage(*id))?, path))).collect())
+    }
+
+    async fn delete_objects(&self, garbage: Garbage) -> Result<u64, ArchiveError> {
+        for path in garbage.values() {
             self.delete_object(path).await?;
         }
-        Ok(paths.len() as u64)
+        Ok(garbage.len() as u64)
     }
 
     /// Returns whether the entries since the last complete collection only add new ranges.
@@ -83,9 +91,11 @@ impl Context {
         self.import_entries(&[]).await?;
         let (mut extents, mut replaced) = (Vec::new(), BTreeSet::new());
         let mut remainders = BTreeMap::<_, SequenceSet>::new();
+        let mut has_lost_entry = listings.iter().any(|(_, names)| EntryName::has_gap(names));
         for (shard, names) in listings {
             let mut entries = self.read_entries(shard, names);
             while let Some((_, entry)) = entries.next().await {
+                has_lost_entry |= entry.is_err();
                 let entry = self.skip_damage(entry)?;
                 extents.extend(entry.extents.iter().map(get_extent_id));
                 let (covered, others): (Vec<_>, Vec<_>) =
@@ -97,25 +107,31 @@ impl Context {
                 replaced.extend(covered.into_iter().map(get_extent_id).chain(entry.replaced));
             }
         }
-        let select_objects = |is_replaced: bool| {
-            extents.iter().filter(|extent| replaced.contains(extent) == is_replaced).map(|extent| extent.0).collect()
-        };
-        Ok(ObjectUsage { replaced: select_objects(true), needed: select_objects(false), remainders, cursors })
+        let needed = extents.iter().filter(|extent| !replaced.contains(extent)).map(|extent| extent.0).collect();
+        let replaced = BTreeSet::from_iter(replaced.into_iter().map(|extent| extent.0));
+        has_lost_entry |= !replaced.is_subset(&extents.into_iter().map(|extent| extent.0).collect());
+        Ok(ObjectUsage { replaced, needed, remainders, has_lost_entry, cursors })
     }
 
     /// Deletes the objects of `relatives` of which every extent is replaced.
-    /// An object that no entry names is kept, because its entry may have been lost.
+    /// An object that no entry mentions is kept, because its entry may have been lost.
     pub async fn collect_shared_garbage(&self, relatives: &[ShardId]) -> Result<u64, ArchiveError> {
-        let ObjectUsage { replaced, mut needed, cursors, .. } = self.read_object_usage(relatives).await?;
+        let ObjectUsage { replaced, mut needed, has_lost_entry, cursors, .. } =
+            self.read_object_usage(relatives).await?;
         // The index has compared the hashes and found the replacement's object, which a declaration does not show.
         for shard in self.cluster.list_shards().iter().filter(|it| !replaced.is_empty() && relatives.contains(&it.id)) {
-            needed.extend(self.list_shard_extents(shard).await?.iter().map(|extent| get_extent_id(extent).0));
+            needed.extend(self.list_shard_objects(shard).await?);
         }
-        let mut deleted_count = 0;
+        let mut garbage = Garbage::new();
         for &shard in cursors.keys() {
             let is_garbage = |id| replaced.contains(&id) && !needed.contains(&id);
-            deleted_count += self.delete_objects(&get_shard_prefix(shard), is_garbage).await?;
+            garbage.extend(self.list_garbage(&get_shard_prefix(shard), is_garbage).await?);
         }
+        if has_lost_entry {
+            let unused = self.select_unused_objects(relatives, garbage.keys().copied().collect()).await?;
+            needed.extend(garbage.extract_if(.., |id, _| !unused.contains(id)).map(|(id, _)| id));
+        }
+        let deleted_count = self.delete_objects(garbage).await?;
         if replaced.is_disjoint(&needed) {
             self.collected_catalogs.lock().extend(cursors);
         }
@@ -134,6 +150,6 @@ impl Context {
         if checkpoint.position.is_none() || self.store.get_import_checkpoint() != checkpoint {
             return Ok(0);
         }
-        self.delete_objects(OBJECTS_PREFIX, |id| !needed.contains(&id)).await
+        self.delete_objects(self.list_garbage(OBJECTS_PREFIX, |id| !needed.contains(&id)).await?).await
     }
 }

@@ -39,6 +39,10 @@ impl Context {
 
     /// Returns the id of a marker in the archive, after writing one if there is none.
     async fn choose_candidate(&self) -> Result<u64, ArchiveError> {
+        // Only the read of a marker has a short timeout.
+        if let Err(error @ ArchiveError::Request { .. }) = self.objects.find_identity_marker(0).await {
+            return Err(error);
+        }
         let paths = self.objects.list(IDENTITY_PREFIX, None).await?;
         if let Some(id) = paths.iter().find_map(|path| parse_object_id(path)) {
             return Ok(id);

@@ -30,6 +30,7 @@ mod salts;
 mod scrub;
 mod unit_reader;
 mod versions;
+mod watchdog;
 mod writer;
 
 pub use archive::{Archive, ArchiveOptions, ArchiveStats, PassReport};

@@ -2,15 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{NANOSECONDS_PER_SECOND, ShardId, Timestamp};
 use cbb_storage::cold::{Chunks, ColdError, ObjectName};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::direct_upload::upload_directly;
 use crate::identity::get_marker_path;
@@ -20,6 +23,10 @@ use crate::{ArchiveError, Backend};
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Below the timeout of a query's call to a replica, so that the cause reaches the query.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// For the identity marker, which every write, deletion and listing reads first.
+const MARKER_TIMEOUT: Duration = Duration::from_secs(15);
+/// A read of a hung mount blocks its thread, also after its timeout.
+const MAX_BLOCKED_MARKER_READS: usize = 32;
 const READ_BACK_BYTES: usize = 8 << 20;
 const MAX_CONCURRENT_READ_BACKS: usize = 4;
 const SECTOR_BYTES: u64 = 512;
@@ -63,11 +70,14 @@ fn has_media_error(error: &Error) -> bool {
 ///
 /// Writes, deletions, listings and reports of a missing object fail unless the backend is the cluster's archive.
 pub(crate) struct Objects {
-    backend: Backend,
+    backend: Arc<Backend>,
     get_archive_id: Box<dyn Fn() -> Option<u64> + Send + Sync>,
     injected_read_delay: Duration,
     /// The versions that could not be read, so that reads go to the current one. A repair makes that intact.
     superseded_versions: Mutex<BTreeSet<ObjectName>>,
+    marker_permits: Arc<Semaphore>,
+    /// Grows with each step of a pass, an import or a scrub.
+    pub progress_count: AtomicU64,
 }
 
 impl Objects {
@@ -77,10 +87,12 @@ impl Objects {
         injected_read_delay: Duration,
     ) -> Self {
         Self {
-            backend,
+            backend: backend.into(),
             get_archive_id: Box::new(get_archive_id),
             injected_read_delay,
             superseded_versions: Mutex::default(),
+            marker_permits: Semaphore::new(MAX_BLOCKED_MARKER_READS).into(),
+            progress_count: AtomicU64::default(),
         }
     }
 
@@ -96,13 +108,24 @@ impl Objects {
             return Err(ArchiveError::Identity(reason.into()));
         }
         let path = get_marker_path(archive_id);
-        match self.get(&ObjectName::new_current(&path), GetOptions::new()).await {
-            Ok(_) => Ok(()),
+        let result = tokio::time::timeout(MARKER_TIMEOUT, self.read_marker(&path)).await;
+        match result.map_err(|_| describe_failure("read", &path, format!("no reply in {MARKER_TIMEOUT:?}")))? {
+            Ok(()) => Ok(()),
             Err(Error::NotFound { .. }) => {
                 Err(ArchiveError::Identity(format!("it lacks the marker {path}; check the mount or the bucket")))
             }
             Err(error) => Err(describe_failure("read", &path, error)),
         }
+    }
+
+    async fn read_marker(&self, path: &str) -> Result<(), Error> {
+        let (backend, location) = (self.backend.clone(), Path::from(path));
+        let read = async move { backend.get_store().await?.get(&location).await.map(drop) };
+        if self.backend.get_file_path(path).is_none() {
+            return read.await;
+        }
+        let permit = self.marker_permits.clone().acquire_owned().await;
+        tokio::spawn(read.inspect(|_| drop(permit))).await?
     }
 
     pub async fn write_identity_marker(&self, archive_id: u64) -> Result<(), ArchiveError> {
@@ -122,7 +145,9 @@ impl Objects {
         if self.backend.is_shared() && (self.get_archive_id)().is_none() {
             return Err(ArchiveError::Unconfirmed("the nodes have not confirmed it".into()));
         }
-        self.check_location().await
+        self.check_location().await?;
+        self.progress_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Makes [`Objects::resolve_version`] return the current version of `object`.
@@ -142,7 +167,7 @@ impl Objects {
         }
         let (is_head, version) = (options.head, object.version.clone());
         let path = Path::from(object.path.as_str());
-        let result = self.backend.get_store()?.get_opts(&path, GetOptions { version, ..options }).await?;
+        let result = self.backend.get_store().await?.get_opts(&path, GetOptions { version, ..options }).await?;
         Ok((result.meta.clone(), if is_head { Bytes::new() } else { result.bytes().await? }))
     }
 
@@ -186,7 +211,7 @@ impl Objects {
     }
 
     async fn upload(&self, path: String, payload: PutPayload) -> Result<ObjectName, ArchiveError> {
-        let result = async { self.backend.get_store()?.put(&Path::from(path.as_str()), payload).await }.await;
+        let result = async { self.backend.get_store().await?.put(&Path::from(path.as_str()), payload).await }.await;
         let version = result.map_err(|error| describe_failure("upload", &path, error))?.version;
         Ok(ObjectName { path, version })
     }
@@ -265,7 +290,10 @@ impl Objects {
     /// Reads all of exactly the version `object`, and returns whether it had a bad sector. A missing one counts as damaged.
     pub async fn read_version(&self, object: &ObjectName) -> Result<(Bytes, bool), ArchiveError> {
         match self.get_version(object, GetOptions::new()).await {
-            Ok((_, bytes)) => Ok((bytes, false)),
+            Ok((_, bytes)) => {
+                self.progress_count.fetch_add(1, Ordering::Relaxed);
+                Ok((bytes, false))
+            }
             Err(Error::NotFound { .. }) => {
                 self.check_location().await?;
                 Err(ArchiveError::Damaged { path: object.path.clone(), reason: "it is missing".into() })
@@ -383,7 +411,7 @@ impl Objects {
     ) -> Result<Vec<String>, ArchiveError> {
         self.check_location().await?;
         let (prefix_path, mut paths) = (Path::from(prefix), Vec::<String>::new());
-        let store = self.backend.get_store().map_err(|error| describe_failure("list", prefix, error))?;
+        let store = self.backend.get_store().await.map_err(|error| describe_failure("list", prefix, error))?;
         // SeaweedFS lists nothing after an offset that names the directory itself.
         let mut listing = match start {
             Some(start) => store.list_with_offset(Some(&prefix_path), &Path::from(format!("{prefix}/{start}"))),
@@ -399,7 +427,8 @@ impl Objects {
     /// Returns the names of the directories directly below `prefix`.
     pub async fn list_directories(&self, prefix: &str) -> Result<Vec<String>, ArchiveError> {
         self.check_location().await?;
-        let listing = async { self.backend.get_store()?.list_with_delimiter(Some(&Path::from(prefix))).await }.await;
+        let listing =
+            async { self.backend.get_store().await?.list_with_delimiter(Some(&Path::from(prefix))).await }.await;
         let directories = listing.map_err(|error| describe_failure("list", prefix, error))?.common_prefixes;
         Ok(directories.iter().filter_map(Path::filename).map(str::to_owned).collect())
     }
@@ -408,7 +437,7 @@ impl Objects {
     pub async fn delete(&self, path: &str) -> Result<(), ArchiveError> {
         self.check_write_access().await?;
         self.backend.delete_partial_upload(path).await.map_err(|error| describe_failure("delete", path, error))?;
-        match async { self.backend.get_store()?.delete(&Path::from(path)).await }.await {
+        match async { self.backend.get_store().await?.delete(&Path::from(path)).await }.await {
             Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(describe_failure("delete", path, error)),
         }

@@ -4,13 +4,10 @@
 //! pass writes an empty marker before each upload and deletes it after the commit. An object is an
 //! orphan if nothing refers to it and its marker is too old for its writer to commit.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use cbb_format::{NANOSECONDS_PER_SECOND, ShardId, Timestamp};
 
 use crate::archive::Context;
-use crate::catalog::get_extent_id;
 use crate::objects::get_object_path;
 use crate::{ArchiveError, ShardView};
 
@@ -23,7 +20,7 @@ const MIN_ORPHAN_AGE_NS: i64 = 2 * COMMIT_TIMEOUT_NS;
 pub(crate) struct UploadMarker {
     pub shard: ShardId,
     pub object_id: u64,
-    /// The writer's wall time.
+    /// The writer's wall time. With `Timestamp::MAX`, the object is never deleted as an orphan.
     pub started_at: Timestamp,
 }
 
@@ -75,8 +72,8 @@ impl Context {
         }
         let named =
             self.list_named_extents([&shard.relatives[..], &self.list_forgotten_shards().await?].concat()).await?;
-        let indexed = self.list_shard_extents(shard).await?.into_iter().map(|extent| get_extent_id(&extent).0);
-        let committed: BTreeSet<u64> = indexed.chain(named.into_iter().map(|extent| extent.0)).collect();
+        let mut committed = self.list_shard_objects(shard).await?;
+        committed.extend(named.into_iter().map(|extent| extent.0));
         let mut deleted_count = 0;
         for marker in markers {
             if committed.contains(&marker.object_id) {

@@ -78,6 +78,7 @@ impl Context {
         pass: &Pass,
         stream: StreamKey,
     ) -> Result<Option<Arc<StreamPlan>>, ArchiveError> {
+        self.record_progress();
         let Some(plan) = pass.retention.as_ref().filter(|plan| !plan.exempt_robots.contains(&stream.robot)) else {
             return Ok(None);
         };

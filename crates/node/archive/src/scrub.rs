@@ -6,6 +6,7 @@ use cbb_storage::cold::{Extent, ObjectName};
 use cbb_storage::{DamageKind, DamageReport, ScrubProgress};
 
 use crate::archive::Context;
+use crate::catalog::get_extent_id;
 use crate::objects::{get_parity_path, get_shard_prefix};
 use crate::{ArchiveError, ShardView};
 
@@ -16,6 +17,11 @@ impl Context {
             extents.extend(self.store.list_extents(&stream).await?.into_iter().map(|(_, extent)| extent));
         }
         Ok(extents)
+    }
+
+    /// Returns the ids of the objects that the index of `shard` refers to.
+    pub async fn list_shard_objects(&self, shard: &ShardView) -> Result<BTreeSet<u64>, ArchiveError> {
+        Ok(self.list_shard_extents(shard).await?.iter().map(|extent| get_extent_id(extent).0).collect())
     }
 
     /// Verifies `extent`, and again after a repair. It reads the object's current version, because a lifecycle rule
@@ -120,6 +126,9 @@ impl Context {
         }
         if self.is_shared {
             self.import_entries(&Vec::from_iter(shards.iter().flat_map(|shard| shard.robots.clone()))).await?;
+            for shard in &written_shards {
+                progress.damage.extend(self.mark_unused_objects(shard).await?);
+            }
         }
         for shard in &written_shards {
             let extents = self.list_shard_extents(shard).await?;

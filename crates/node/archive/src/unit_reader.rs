@@ -64,6 +64,7 @@ impl Context {
         unit: Arc<Unit>,
         mut cursor: UnitCursor,
     ) -> Result<(Page, Option<UnitCursor>), ArchiveError> {
+        self.record_progress();
         if let Some(summary) = unit.deleted.clone() {
             return Ok((self.delete_extent(unit, summary).await?, None));
         }

@@ -87,6 +87,7 @@ impl Context {
             report: PassReport::default(),
             markers: Vec::new(),
             first_upload_time: 0,
+            unsent_object: None,
             queue: VecDeque::new(),
             queued_bytes: 0,
             extent_receipt: None,
@@ -100,7 +101,12 @@ impl Context {
         let result = result.await;
         // No catalogue entry names these objects.
         for marker in writer.markers {
-            if self.delete_upload(marker).await.is_err() {
+            let result = match writer.unsent_object == Some(marker.object_id) {
+                true => self.delete_upload(marker).await,
+                // The store may complete a request after its failure, so the marker stays until it is old.
+                false => self.delete_object(&get_object_path(marker.shard, marker.object_id)).await,
+            };
+            if result.is_err() {
                 break;
             }
         }
@@ -122,6 +128,8 @@ struct ShardWriter<'a> {
     /// The uploads that are not committed, and the monotonic time at which the first began.
     markers: Vec<UploadMarker>,
     first_upload_time: u64,
+    /// The object of the last marker, until its own upload starts.
+    unsent_object: Option<u64>,
     /// The pages that follow `object`. They fill another one, so that the last object is not small.
     queue: VecDeque<EncodedPage>,
     queued_bytes: usize,
@@ -191,6 +199,7 @@ impl ShardWriter<'_> {
             self.first_upload_time = clock.get_monotonic_time();
         }
         self.markers.push(marker);
+        self.unsent_object = Some(object_id);
         self.context.write_marker(marker).await?;
         let (bytes, extents) = object.finish();
         self.report.written_objects += 1;
@@ -199,6 +208,7 @@ impl ShardWriter<'_> {
         let parity_length =
             if self.context.is_shared { self.context.write_parity(&path, bytes.clone()).await? } else { 0 };
         let object_length = bytes.get_length() as u64;
+        self.unsent_object = None;
         let name = Arc::new(self.context.objects.write_verified(path, bytes).await?);
         for mut extent in extents {
             extent.object = name.clone();

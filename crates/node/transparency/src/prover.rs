@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{AttestationKind, ControlState, History, RecordLink};
+use cbb_evidence::Roster;
 use cbb_format::codec::Reader;
 use cbb_format::{ChainId, RobotId, Seal, SequenceRange, SequenceSet, ShardId, SiteId, StreamKey};
 use cbb_merkle::{
     CheckpointProofs, LeafProof, LogEntry, LogProofs, Note, RangeLeaf, RosterProof, ShardProof, TimestampLink,
-    TimestampedCheckpoint,
+    TimestampedCheckpoint, hash_roster,
 };
 use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, TrafficClass};
@@ -401,7 +402,14 @@ async fn open_roster(context: &Context, round: &Round, SiteId(site): SiteId) -> 
     };
     let mut source = round.rosters.get(&site).cloned();
     if let Some(RosterSource::Round(address)) = source {
-        source = context.read_record::<Round>(address).await?.rosters.get(&site).cloned();
+        // That round may be in the archive, and a hot window must be exportable without it.
+        let state = context.control.get_state();
+        let encode = move || state.sites.get(SiteId(site)).map(|site| Roster::from_registry(&state, site).encode());
+        let current = context.platform.run_blocking(WorkClass::Query, encode).await;
+        source = match current.filter(|bytes| hash_roster(bytes) == commitment.digest) {
+            Some(bytes) => Some(RosterSource::Inline(bytes.into())),
+            None => context.read_record::<Round>(address).await?.rosters.get(&site).cloned(),
+        };
     }
     let Some(RosterSource::Inline(roster)) = source else {
         return Err(LogError::Corrupt(format!("entry {log_index} has no roster bytes")));

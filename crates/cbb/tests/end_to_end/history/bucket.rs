@@ -227,3 +227,49 @@ async fn wrong_credentials_are_named_without_the_secret() {
     let output = cluster.run("archive run --all").await.assert_error(1, "InvalidAccessKeyId");
     assert!(!output.stderr.contains("secret-of-this-test"));
 }
+
+#[tokio::test]
+async fn hung_store_is_reported_and_fails_commands() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    let (proxy, url) = FaultyProxy::start(&store).await;
+    let cluster = start_with_robots(&store.format_settings(&url), &["cart"]).await;
+    record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
+    archive_everything(&cluster).await;
+    proxy.set_fault(Some(Fault::Hang));
+    let (scrub, ()) = tokio::join!(cluster.run("scrub"), super::identity::wait_for_problem(&cluster, "no reply in"));
+    scrub.assert_error(1, "no reply in");
+    proxy.set_fault(None);
+    super::identity::wait_until_healthy(&cluster).await;
+}
+
+#[tokio::test]
+async fn every_node_exports_a_witnessed_hot_window_during_an_outage() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    let (proxy, url) = FaultyProxy::start(&store).await;
+    let cluster = start_with_robots(&store.format_settings(&url), &["cart"]).await;
+    let _witness = crate::transparency::start_witness(&cluster, "insurer").await;
+    // No export may cache the round with the roster's bytes.
+    let advance_log = async || {
+        for _ in 0..3 {
+            record_with(&cluster, "cart", "", &[json!({"type": "step"})]).await;
+            crate::transparency::wait_for_attestation(&cluster, "witnessed_size").await;
+        }
+    };
+    advance_log().await;
+    archive_everything(&cluster).await;
+    proxy.set_fault(Some(Fault::Outage));
+    advance_log().await;
+    crate::investigation::wait_for_event_age(&cluster, "--robot cart --include-system", 6).await;
+    advance_log().await;
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "", &[json!({"type": "collision"})]).await;
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    let path = cluster.get_path("cluster/client.toml");
+    let config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+    for endpoint in config["endpoints"].as_array().unwrap() {
+        let mut config = config.clone();
+        config["endpoints"] = vec![endpoint.clone()].into();
+        std::fs::write(&path, config.to_string()).unwrap();
+        assert!(is_logged(&export_and_verify(&cluster, &selection).await));
+    }
+}

@@ -1,8 +1,10 @@
 //! An HTTP proxy in front of [`Seaweed`] that injects the failures of an object store.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use axum::body::Bytes;
 use axum::extract::Request;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -16,6 +18,10 @@ use crate::http::start_mock_server;
 pub enum Fault {
     /// Every request gets status 503.
     Outage,
+    /// No request is answered.
+    Hang,
+    /// The upload of an object gets status 504, and is kept in [`FaultyProxy::late_uploads`].
+    LateUpload,
     /// The first read is never answered.
     StalledRead,
     /// An upload is acknowledged, and only its first half is stored.
@@ -39,6 +45,8 @@ pub struct FaultyProxy {
     read_count: AtomicU64,
     /// The requests for a further page of a listing.
     pub continuation_count: AtomicU64,
+    /// The bodies of the uploads that timed out, by path.
+    pub late_uploads: std::sync::Mutex<BTreeMap<String, Bytes>>,
     upstream: String,
     http: reqwest::Client,
     bucket: AmazonS3,
@@ -52,6 +60,7 @@ impl FaultyProxy {
             fault: None.into(),
             read_count: 0.into(),
             continuation_count: 0.into(),
+            late_uploads: Default::default(),
             upstream: store.endpoint.clone(),
             http: reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap(),
             bucket: store.create_client(),
@@ -73,6 +82,12 @@ impl FaultyProxy {
         self.continuation_count.fetch_add(url.contains("continuation-token").into(), Ordering::Relaxed);
         match fault {
             Some(Fault::Outage) => return Some(StatusCode::SERVICE_UNAVAILABLE.into_response()),
+            Some(Fault::Hang) => std::future::pending().await,
+            Some(Fault::LateUpload) if is_upload && url.contains("/objects/") => {
+                let path = head.uri.path().strip_prefix(&format!("/{BUCKET}/"))?;
+                self.late_uploads.lock().unwrap().insert(path.to_owned(), body);
+                return Some(StatusCode::GATEWAY_TIMEOUT.into_response());
+            }
             Some(Fault::StalledRead) if is_read && self.read_count.fetch_add(1, Ordering::Relaxed) == 0 => {
                 std::future::pending::<()>().await;
             }

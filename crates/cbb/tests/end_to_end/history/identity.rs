@@ -24,7 +24,7 @@ pub async fn wait_for_problem(cluster: &TestCluster, message: &str) {
     wait_until(message, probe).await;
 }
 
-async fn wait_until_healthy(cluster: &TestCluster) {
+pub async fn wait_until_healthy(cluster: &TestCluster) {
     wait_until("there is no problem", async || (cluster.run("status --check").await.status == 0).then_some(())).await;
 }
 
@@ -124,4 +124,23 @@ async fn outdated_copy_of_the_archive_is_not_written_to() {
     record_with(&cluster, "cart", "", &[json!({"type": "third"})]).await;
     cluster.run("archive run --all").await.assert_error(1, "complete the copy");
     assert_eq!(find_files(&cluster, "/objects/").len(), 1);
+}
+
+#[tokio::test]
+async fn nodes_start_and_record_while_the_directory_is_missing() {
+    // A directory that has never existed is not adopted.
+    let cluster = start_with_robots("[archive]\ndirectory = '../../mount'\n", &["cart"]).await;
+    let (mount, volume) = (cluster.get_path("mount"), cluster.get_path("volume"));
+    std::fs::create_dir(&volume).unwrap();
+    for _ in 0..2 {
+        wait_for_problem(&cluster, "check the mount").await;
+        record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
+        assert!(!mount.exists());
+        std::fs::rename(&volume, &mount).unwrap();
+        wait_until_healthy(&cluster).await;
+        archive_everything(&cluster).await;
+        cluster.nodes.stop().await.unwrap();
+        std::fs::rename(&mount, &volume).unwrap();
+        restart_nodes(&cluster, |_| ()).await;
+    }
 }

@@ -1,5 +1,7 @@
 //! Objects of interrupted and of repeated passes.
 
+use object_store::ObjectStoreExt;
+
 use super::bucket::find_objects;
 use super::faulty_proxy::{Fault, FaultyProxy};
 use super::seaweed::Seaweed;
@@ -96,4 +98,43 @@ async fn expiry_deletes_the_duplicate_of_a_second_primary_and_a_partial_upload()
     assert_eq!(run_job(&cluster, "retention apply", "written_objects").await, 0);
     let answer = run_query(&cluster, &format!("{} --type brake", incident.selection)).await;
     assert_eq!((list_types(&answer["events"]), &answer["incomplete"]), (vec!["brake".to_owned()], &json!([])));
+}
+
+#[tokio::test]
+async fn upload_that_completes_after_its_failure_stops_no_recovery() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    let ((proxy, url), bucket) = (FaultyProxy::start(&store).await, store.create_client());
+    let cluster = start_with_robots(&store.format_settings(&url), &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    proxy.set_fault(Some(Fault::LateUpload));
+    cluster.run("archive run --all").await.assert_error(1, "504");
+    proxy.set_fault(None);
+    let (path, body) = proxy.late_uploads.lock().unwrap().pop_first().unwrap();
+    bucket.put(&path.into(), body.into()).await.unwrap();
+    archive_everything(&cluster).await;
+    erase_stores(&cluster).await;
+    assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
+
+    // Earlier releases deleted the marker at once.
+    bucket.delete(&find_objects(&bucket, "/uploads/").await[0]).await.unwrap();
+    assert!(cluster.run("scrub").await.assert_success().stdout.contains("marked as unused"));
+    erase_stores(&cluster).await;
+    assert!(cluster.run("scrub").await.assert_success().stdout.contains(" 0 damaged"));
+}
+
+#[tokio::test]
+async fn retention_deletes_the_replaced_object_of_a_damaged_entry() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    let object = find_files(&cluster, "/objects/").remove(0).1;
+    for (_, path) in [find_files(&cluster, "/catalog/"), find_files(&cluster, "/mirror/")].concat() {
+        std::fs::write(path, "damaged").unwrap();
+    }
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
+    assert_eq!(run_job(&cluster, "retention apply", "redacted_events").await, EVENT_COUNT);
+    assert!(!object.exists());
+    erase_stores(&cluster).await;
+    assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), ["cart expired"]);
 }

@@ -14,15 +14,19 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::retention::set_receipt;
-use crate::single_node::{ROBOT_COUNT, open_node};
+use crate::single_node::{ROBOT_COUNT, SingleShard, open_node_in};
 
 const OBJECT_BYTES: usize = 80_000;
 
 pub async fn open_memory_node() -> (Store, Archive, Arc<InMemory>) {
+    open_node_with_objects(SingleShard::default()).await
+}
+
+pub async fn open_node_with_objects(cluster: SingleShard) -> (Store, Archive, Arc<InMemory>) {
     let (platform, objects) = (create_memory_platform(&MemoryFileSystem::default(), 1), Arc::new(InMemory::new()));
     let options = ArchiveOptions { object_bytes: OBJECT_BYTES, ..ArchiveOptions::default() };
     let backend = Backend::new_shared(objects.clone(), "");
-    let (store, archive) = open_node(platform, StoreConfig::new("/store"), backend, options).await;
+    let (store, archive) = open_node_in(cluster, platform, StoreConfig::new("/store"), backend, options).await;
     (store, archive, objects)
 }
 
@@ -114,4 +118,35 @@ async fn refuses_a_catalogue_of_a_later_format_version() {
     objects.put(&"catalog/1/000000000000-0000000000000000".into(), entry.into()).await.unwrap();
     let message = archive.release_copies().await.unwrap_err().to_string();
     assert!(message.contains("format version 2; this release supports only 1"), "{message}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn pass_that_stalls_fails_and_releases_its_lock() {
+    let cluster = SingleShard::default();
+    let registry_guard = cluster.registry_lock.clone().lock_owned().await;
+    let (store, archive, _) = open_node_with_objects(cluster).await;
+    store.insert(TestChain::generate(0, 10).build_records(10), Priority::Bulk).await.unwrap();
+    let pass = tokio::time::timeout(Duration::from_secs(3600), archive.archive_records(Timestamp::MAX, |_| ()));
+    assert!(pass.await.unwrap().unwrap_err().to_string().contains("without progress"));
+    drop(registry_guard);
+    assert_eq!(archive.archive_records(Timestamp::MAX, |_| ()).await.unwrap().written_entries, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_object_of_a_damaged_entry_is_deleted_once_no_other_node_needs_it() {
+    let cluster = SingleShard { expects_damage: true, ..SingleShard::default() };
+    let peer_objects = cluster.peer_objects.clone();
+    let (store, archive, objects) = open_node_with_objects(cluster).await;
+    archive_records(&store, &archive, TestChain::generate(0, 100).build_records(10)).await;
+    let find_file = async |prefix: &str| objects.list(Some(&prefix.into())).try_next().await.unwrap().unwrap().location;
+    for prefix in ["catalog", "mirror"] {
+        objects.put(&find_file(prefix).await, "damaged".into()).await.unwrap();
+    }
+    let object_id = u64::from_str_radix(find_file("objects").await.filename().unwrap(), 16).unwrap();
+    peer_objects.lock().insert(object_id);
+    for expected_count in [0, 1] {
+        let plan = RetentionPlan { default_cutoff: Some(Timestamp::MAX - 1), ..RetentionPlan::default() };
+        assert_eq!(archive.apply_retention(plan, false, |_| ()).await.unwrap().deleted_objects, expected_count);
+        peer_objects.lock().clear();
+    }
 }

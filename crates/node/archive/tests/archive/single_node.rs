@@ -1,5 +1,6 @@
 //! A store and its archive without a cluster.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use cbb_archive::{Archive, ArchiveError, ArchiveOptions, Backend, Cluster, ExpiryBatch, RetentionPlan, ShardView};
@@ -16,10 +17,16 @@ pub struct SingleShard {
     pub archive_id: OnceLock<u64>,
     /// Whether repaired damage is no failure.
     pub expects_repairs: bool,
+    /// Whether any damage is no failure.
+    pub expects_damage: bool,
     /// How many entries a leaf of the log has after the requested ones.
     pub leaf_tail_length: u64,
     /// No two clocks agree until this is set.
     pub confirmed_time: Arc<OnceLock<Timestamp>>,
+    /// The objects that the indexes of other nodes refer to.
+    pub peer_objects: Arc<parking_lot::Mutex<BTreeSet<u64>>>,
+    /// Planning a pass never ends while this is locked.
+    pub registry_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[async_trait::async_trait]
@@ -36,6 +43,15 @@ impl Cluster for SingleShard {
     async fn adopt_archive(&self, id: u64) -> Result<(), ArchiveError> {
         self.archive_id.get_or_init(|| id);
         Ok(())
+    }
+
+    async fn archive_registry(&self) -> Result<(), ArchiveError> {
+        drop(self.registry_lock.lock().await);
+        Ok(())
+    }
+
+    async fn select_indexed_objects(&self, _: ShardId, ids: &BTreeSet<u64>) -> Result<BTreeSet<u64>, String> {
+        Ok(&*self.peer_objects.lock() & ids)
     }
 
     fn get_confirmed_time(&self) -> Option<TimeInterval> {
@@ -60,7 +76,8 @@ impl Cluster for SingleShard {
     }
 
     fn report_damage(&self, report: DamageReport) {
-        assert!(self.expects_repairs && report.kind == DamageKind::RepairedArchive, "{report:?}");
+        let is_repair = self.expects_repairs && report.kind == DamageKind::RepairedArchive;
+        assert!(is_repair || self.expects_damage, "{report:?}");
     }
 }
 

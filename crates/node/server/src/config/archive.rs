@@ -91,7 +91,7 @@ impl ArchiveConfig {
     pub(crate) fn create_backend(&self, data_directory: &Path, fleet: FleetId) -> Result<Backend, ArchiveError> {
         let Some(s3) = &self.s3 else {
             return match &self.directory {
-                Some(directory) => Backend::new_directory(directory, &fleet.to_string()),
+                Some(directory) => Ok(Backend::new_directory(directory, &fleet.to_string())),
                 None => Ok(Backend::new_private(data_directory.join("cold"))),
             };
         };

@@ -1,6 +1,7 @@
 //! Long operations on stored history, which an operator starts on all nodes and then polls.
 
 use std::collections::VecDeque;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use cbb_control_state::{NodeStatus, RetentionChange};
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceSet};
 use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::{DamageKind, DamageReport, ScrubProgress};
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -88,12 +90,18 @@ fn poll_local_job(node: &Arc<Node>, PollJob { id, kind }: PollJob) -> Result<Nod
     }
     let (status, task_node) = (SharedStatus::default(), node.clone());
     jobs.push_back((id, status.clone()));
-    node.tasks.spawn(async move {
-        let error = run_job(&task_node, kind, &status).await.err();
-        let mut status = status.lock();
-        (status.finished, status.error) = (true, error.map(|error| error.to_string()));
-    });
+    node.tasks.spawn(async move { finish_job(run_job(&task_node, kind, &status), &status).await });
     Ok(NodeJobStatus::default())
+}
+
+/// Runs `job`, and marks `status` as finished, also after a panic.
+async fn finish_job(job: impl Future<Output = Result<(), ArchiveError>>, status: &SharedStatus) {
+    let error = match AssertUnwindSafe(job).catch_unwind().await {
+        Ok(result) => result.err().map(|error| error.to_string()),
+        Err(_) => Some("the job has panicked; read the node's log".into()),
+    };
+    let mut status = status.lock();
+    (status.finished, status.error) = (true, error);
 }
 
 async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<(), ArchiveError> {
@@ -172,4 +180,17 @@ async fn run_scrub(node: &Node, status: &SharedStatus) -> Result<(), ArchiveErro
     damage.truncate(MAX_LISTED_DAMAGE);
     status.lock().damage = damage;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn job_that_panics_is_finished_with_an_error() {
+        let status = SharedStatus::default();
+        finish_job(async { panic!("injected by the test") }, &status).await;
+        let status = status.lock();
+        assert!(status.finished && status.error.as_ref().is_some_and(|error| error.contains("panicked")));
+    }
 }

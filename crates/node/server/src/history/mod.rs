@@ -3,8 +3,10 @@
 mod adoption;
 mod hold_check;
 mod holds;
+mod indexed_objects;
 pub mod jobs;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 
 use cbb_archive::{Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, RetentionPlan, ShardView};
@@ -67,6 +69,7 @@ pub(crate) fn connect_node(node: &Arc<Node>) {
     jobs::register_handler(node);
     hold_check::register_handler(node);
     adoption::register_handler(node);
+    indexed_objects::register_handler(node);
 }
 
 struct NodeCluster {
@@ -134,6 +137,10 @@ impl Cluster for NodeCluster {
     async fn archive_registry(&self) -> Result<(), ArchiveError> {
         let node = self.get_node().map_err(ArchiveError::ControlState)?;
         archive_state(&node, self.control.get_state().registry_version).await.map(drop)
+    }
+
+    async fn select_indexed_objects(&self, shard: ShardId, ids: &BTreeSet<u64>) -> Result<BTreeSet<u64>, String> {
+        indexed_objects::select_indexed_objects(&*self.get_node()?, shard, ids).await
     }
 
     fn get_confirmed_time(&self) -> Option<TimeInterval> {

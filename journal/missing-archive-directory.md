@@ -1,0 +1,15 @@
+# A missing archive directory stopped every node
+
+**Found by.** An independent test of the operator's tools, by a model.
+
+**Symptom.** With `archive.directory` below a missing mount, no node started, so nothing was recorded.
+
+**Cause.** The directory was opened at the start.
+
+**Fix.** It is opened by the first request that finds it, and never created. That also gives operators a defence against a
+missing mount before the first pass: name a subdirectory of the mount. An empty mount point itself cannot be told from a
+directory that the operator chose, if all nodes share it.
+
+**Test.** `nodes_start_and_record_while_the_directory_is_missing`.
+
+**Cost.** A mistyped directory is a problem in `cbb status`, and no longer an error at the start.
