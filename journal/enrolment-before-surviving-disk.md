@@ -13,7 +13,8 @@ paper: it adds a chain before those of a roster that is already logged, which ve
 node returns after it was declared lost, such a robot's earlier events stay hidden, and a `recorder_loss` finding says
 so.
 
-**Cost.** After a restore, enrolments need every node started or declared lost.
+**Cost.** After a restore, enrolments need every node started or declared lost. Until then answers have an unconfirmed
+registry, since a tester once saw one omit such a robot without a word.
 
 **Test.** `enrolment_after_a_restore_waits_for_the_disk_that_may_know_the_robot`, and
 `names_a_robot_whose_name_was_enrolled_again`.

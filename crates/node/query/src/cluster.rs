@@ -26,7 +26,9 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// Returns whether the leader or a majority of the voters confirms that this node's state is the latest.
     pub(crate) async fn confirm_state(&self) -> bool {
-        if self.control.get_state().state_archive.is_rolled_back {
+        // Either state can lack robots that have recorded.
+        let state = self.control.get_state();
+        if state.state_archive.is_rolled_back || state.is_being_restored() {
             return false;
         }
         let ask_voters = async {

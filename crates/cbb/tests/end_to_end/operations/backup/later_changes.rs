@@ -146,8 +146,10 @@ async fn enrolment_after_a_restore_waits_for_the_disk_that_may_know_the_robot() 
         output.stderr.contains(&format!("awaited_nodes=[node-{}]", survivor + 1)).then_some(())
     })
     .await;
+    assert_eq!(run_query(&cluster, &select_since(start)).await["registry_confirmed"], false);
     cluster.nodes.start_node(survivor).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();
     cluster.run(enrolment).await.assert_success();
+    assert_eq!(run_query(&cluster, &select_since(start)).await["registry_confirmed"], true);
     wait_for_event(&cluster, start, "plant", "cart").await;
 }
