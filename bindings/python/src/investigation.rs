@@ -1,6 +1,6 @@
 //! Queries and bundles from Python.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use arrow_array::ffi_stream::FFI_ArrowArrayStream;
 use arrow_array::{RecordBatch, RecordBatchIterator};
@@ -8,8 +8,10 @@ use bytes::Bytes;
 use cbb_api::query::{ExportRequest, SelectionRequest};
 use cbb_api::{ApiError, Client, ClientConfig, ErrorCode};
 use cbb_evidence::{Answer, DecodeOptions, Threads, TrustRoot};
+use cbb_retrieval::{OutputFile, ProtectedFile, check_unknown_type, read_log_warning, read_unknown_type};
+use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyCapsule};
+use pyo3::types::PyCapsule;
 use tokio::runtime::Runtime;
 
 use crate::{VerificationError, create_error, create_input_error};
@@ -81,6 +83,25 @@ fn parse_selection(json: &str) -> PyResult<SelectionRequest> {
     serde_json::from_str(json).map_err(create_input_error)
 }
 
+impl Connection {
+    /// Returns the response's unknown type, and why the written bundle does not verify.
+    fn write_bundle(&self, request: &ExportRequest, path: &Path) -> PyResult<(Option<String>, Option<String>)> {
+        let describe_error = |error| format!("cannot write {}: {error}", path.display());
+        ProtectedFile::check_overwrite(path, Some(ProtectedFile::Bundle)).map_err(create_input_error)?;
+        let mut file = OutputFile::create(path).map_err(describe_error).map_err(create_input_error)?;
+        let download = self.client.retry_if_interrupted(|| async {
+            let mut response = cbb_retrieval::start_export(&self.client, request).await?;
+            let warnings = (read_unknown_type(&response), read_log_warning(&response));
+            let checked_warnings = check_unknown_type(&response, path).map(|()| warnings);
+            Ok((checked_warnings, response.read_to_end().await?))
+        });
+        let (checked_warnings, bundle) = self.runtime.block_on(download).map_err(convert_error)?;
+        let warnings = checked_warnings.map_err(create_input_error)?;
+        file.write_bytes(&bundle).and_then(|()| file.commit()).map_err(describe_error).map_err(create_error)?;
+        Ok(warnings)
+    }
+}
+
 #[pymethods]
 impl Connection {
     #[new]
@@ -90,10 +111,14 @@ impl Connection {
         Ok(Self { client, runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()? })
     }
 
-    fn export_bundle<'py>(&self, python: Python<'py>, selection_json: &str) -> PyResult<Bound<'py, PyBytes>> {
+    fn export_bundle(&self, python: Python<'_>, selection_json: &str, path: PathBuf) -> PyResult<()> {
         let request = ExportRequest::new(parse_selection(selection_json)?);
-        let bundle = python.detach(|| self.runtime.block_on(cbb_retrieval::fetch_bundle(&self.client, &request)));
-        Ok(PyBytes::new(python, &bundle.map_err(convert_error)?))
+        let (unknown_type, log_warning) = python.detach(|| self.write_bundle(&request, &path))?;
+        if let Some(name) = unknown_type {
+            let message = format!("unknown type {name:?}: no stored event has it; check its spelling");
+            python.import("warnings")?.call_method1("warn", (message, python.get_type::<PyRuntimeWarning>()))?;
+        }
+        log_warning.map_or(Ok(()), |warning| Err(VerificationError::new_err(warning)))
     }
 
     fn run_query(&self, python: Python<'_>, selection_json: &str) -> PyResult<Evaluation> {

@@ -1,27 +1,24 @@
 //! Where a command writes a large result, and its progress bar.
 
-use std::fs::File;
-use std::io::{self, IsTerminal, Seek, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, IsTerminal, Write};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context as _;
 use cbb_api::{ApiError, Client};
-use cbb_evidence::BUNDLE_MAGIC;
+use cbb_retrieval::OutputFile;
 use crc_fast::{CrcAlgorithm, Digest};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use tempfile::NamedTempFile;
 
 use crate::exit::BadInput;
-use crate::output_check::starts_with;
 
 const CHANGED_RESPONSE_MESSAGE: &str = "the response was interrupted, and another node's differs from the part that \
     is already written; run the command again, or write to a regular file with --output";
 
-/// Standard output or a file. A regular file appears only once it is complete, and a
-/// bundle that had its path is kept under another name.
+/// Standard output or an [`OutputFile`].
 pub struct Destination {
-    target: Target,
+    /// `None` for standard output.
+    file: Option<OutputFile>,
     /// What the current attempt has written.
     written: Prefix,
     /// What an earlier attempt has passed to a stream, and the current one must still reproduce.
@@ -46,23 +43,14 @@ impl Prefix {
     }
 }
 
-enum Target {
-    /// Standard output.
-    Stdout,
-    /// An existing path that a rename would destroy, such as a device, a pipe or a symbolic link.
-    Direct(File, PathBuf),
-    /// A temporary file, and the path that [`Destination::commit`] gives it.
-    Staged(NamedTempFile, PathBuf),
-}
-
 impl Destination {
-    fn new(target: Target) -> Self {
-        Self { target, written: Prefix::new(), delivered: None }
+    fn new(file: Option<OutputFile>) -> Self {
+        Self { file, written: Prefix::new(), delivered: None }
     }
 
     /// Returns standard output.
     pub fn stdout() -> Self {
-        Self::new(Target::Stdout)
+        Self::new(None)
     }
 
     /// Opens `path`, or standard output for `None` and `-`.
@@ -70,32 +58,19 @@ impl Destination {
         let Some(path) = path.filter(|path| *path != "-") else {
             return Ok(Self::stdout());
         };
-        // A symbolic link must not be written through if it leads to a bundle.
-        let target = path.canonicalize().ok().filter(|_| path.is_symlink() && starts_with(path, BUNDLE_MAGIC));
-        let path = target.as_deref().unwrap_or(path);
-        let destination = if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
-            File::create(path).map(|file| Target::Direct(file, path.into()))
-        } else {
-            let directory = path.parent().filter(|parent| *parent != "").unwrap_or(".".as_ref());
-            let file = tempfile::Builder::new().prefix(".cbb-partial-").tempfile_in(directory);
-            file.map(|file| Target::Staged(file, path.into()))
-        };
-        destination
-            .map(Self::new)
+        OutputFile::create(path)
+            .map(|file| Self::new(Some(file)))
             .map_err(|error| BadInput::new(format!("cannot create {}: {}", path.display(), error.kind())))
     }
 
     /// Returns the path of a regular file.
     pub fn get_regular_path(&self) -> Option<&Path> {
-        match &self.target {
-            Target::Staged(_, path) => Some(path),
-            Target::Stdout | Target::Direct(..) => None,
-        }
+        self.file.as_ref().filter(|file| file.is_staged()).map(OutputFile::get_path)
     }
 
     /// Returns whether the output is standard output on a terminal.
     pub fn is_terminal(&self) -> bool {
-        matches!(self.target, Target::Stdout) && io::stdout().is_terminal()
+        self.file.is_none() && io::stdout().is_terminal()
     }
 
     /// Runs `write`, which requests a response from `client` and writes it. If that is interrupted, runs it again with
@@ -124,10 +99,8 @@ impl Destination {
 
     fn restart_output(&mut self) -> io::Result<()> {
         let written = std::mem::replace(&mut self.written, Prefix::new());
-        match &mut self.target {
-            _ if written.length == 0 => {}
-            Target::Staged(file, _) => file.as_file().set_len(0).and_then(|()| file.rewind())?,
-            Target::Stdout | Target::Direct(..) => drop(self.delivered.get_or_insert(written)),
+        if written.length > 0 && !self.file.as_mut().map_or(Ok(false), OutputFile::truncate)? {
+            self.delivered.get_or_insert(written);
         }
         Ok(())
     }
@@ -144,25 +117,19 @@ impl Destination {
             );
         }
         self.written.extend(bytes);
-        let (result, path) = match &mut self.target {
-            Target::Stdout => return Ok(io::stdout().write_all(bytes)?),
-            Target::Direct(file, path) => (file.write_all(bytes), path),
-            Target::Staged(file, path) => (file.write_all(bytes), path),
-        };
-        result.with_context(|| format!("cannot write {}", path.display()))
+        let Some(file) = &mut self.file else { return Ok(io::stdout().write_all(bytes)?) };
+        file.write_bytes(bytes).with_context(|| format!("cannot write {}", file.get_path().display()))
     }
 
     /// Completes the output.
     pub fn commit(self) -> anyhow::Result<()> {
         anyhow::ensure!(self.delivered.is_none(), CHANGED_RESPONSE_MESSAGE);
-        match self.target {
-            Target::Stdout => Ok(io::stdout().flush()?),
-            Target::Direct(..) => Ok(()),
-            Target::Staged(file, path) => {
-                let result = persist_file(file, &path);
-                result.with_context(|| format!("cannot create {}", path.display()))
-            }
+        let Some(file) = self.file else { return Ok(io::stdout().flush()?) };
+        let path = file.get_path().display().to_string();
+        for kept_path in file.commit().with_context(|| format!("cannot create {path}"))? {
+            eprintln!("kept the existing bundle {path} as {}", kept_path.display());
         }
+        Ok(())
     }
 
     /// Starts a spinner on stderr, unless the result itself goes to the terminal.
@@ -172,27 +139,6 @@ impl Destination {
             return ProgressBar::hidden();
         }
         start_spinner(message)
-    }
-}
-
-/// Gives `file` the name `path`. A bundle there moves to the first free one of `NAME.1.EXTENSION` and so on.
-fn persist_file(mut file: NamedTempFile, path: &Path) -> io::Result<()> {
-    loop {
-        file = match file.persist_noclobber(path) {
-            Ok(_) => return Ok(()),
-            Err(error) => error.file,
-        };
-        if !starts_with(path, BUNDLE_MAGIC) {
-            return Ok(file.persist(path).map(drop)?);
-        }
-        let extension = path.extension().unwrap_or_default();
-        let mut candidates =
-            (1u64..).map(|number| path.with_extension(number.to_string()).with_added_extension(extension));
-        let kept_path = candidates.find(|it| it.symlink_metadata().is_err()).expect("the numbers do not end");
-        // Creating the name first keeps a concurrent export from choosing it too.
-        File::create_new(&kept_path)?;
-        std::fs::rename(path, &kept_path)?;
-        eprintln!("kept the existing bundle {} as {}", path.display(), kept_path.display());
     }
 }
 
@@ -221,8 +167,10 @@ mod tests {
             (&["abc", "abxde"], None),
             (&["abc", "ab"], None),
         ] {
-            let (file, path) = NamedTempFile::new().unwrap().into_parts();
-            let mut destination = Destination::new(Target::Direct(file, path.to_path_buf()));
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("link");
+            std::os::unix::fs::symlink("file", &path).unwrap();
+            let mut destination = Destination::open(Some(&path)).unwrap();
             let result = attempts.iter().try_for_each(|text| {
                 destination.restart_output()?;
                 text.as_bytes().chunks(2).try_for_each(|chunk| destination.write_bytes(chunk))

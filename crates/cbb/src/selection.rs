@@ -1,6 +1,5 @@
 //! The SELECTION arguments that several commands share.
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use cbb_api::query::{Circle, SelectionRequest};
 
 use crate::exit::BadInput;
@@ -81,12 +80,6 @@ fn parse_circle(text: &str) -> Result<Circle, String> {
         }
         _ => Err("expected three finite numbers X,Y,RADIUS with RADIUS >= 0".into()),
     }
-}
-
-/// Returns the first requested type of which `response` says that no stored event has it.
-pub fn read_unknown_type(response: &cbb_api::Response) -> Option<String> {
-    let bytes = BASE64_STANDARD.decode(response.headers().get(cbb_api::query::UNKNOWN_TYPE_HEADER)?).ok()?;
-    String::from_utf8(bytes).ok()
 }
 
 /// Prints a warning for each of `types`, which no stored event has.

@@ -1,7 +1,6 @@
 """Queries and evidence bundles."""
 
 import dataclasses
-import itertools
 import json
 import os
 from collections.abc import Sequence
@@ -18,8 +17,6 @@ if TYPE_CHECKING:
 IncompleteSpan = TypedDict(
     "IncompleteSpan", {"robot": str, "reason": str, "from": str, "to": str, "last_zone": str | None}
 )
-
-_BUNDLE_MAGIC = b"cbb bundle\n"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -97,15 +94,10 @@ class Client:
         """Write the evidence bundle of `selection` to `output_path`.
 
         An existing bundle at that path is kept as `NAME.1.EXTENSION`, or with the next free number.
+        A backup there raises `InvalidInputError`. A bundle that does not verify, as when a required
+        witness is unreachable, is written and then raises `VerificationError`.
         """
-        bundle, path = self._connection.export_bundle(selection.to_json()), Path(output_path)
-        if path.is_file():
-            with path.open("rb") as file:
-                is_bundle = file.read(len(_BUNDLE_MAGIC)) == _BUNDLE_MAGIC
-            if is_bundle:
-                names = (path.with_suffix(f".{n}{path.suffix}") for n in itertools.count(1))
-                path.rename(next(name for name in names if not os.path.lexists(name)))
-        path.write_bytes(bundle)
+        self._connection.export_bundle(selection.to_json(), output_path)
 
 
 def verify_bundle(

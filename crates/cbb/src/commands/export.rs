@@ -3,15 +3,14 @@
 use std::path::PathBuf;
 
 use cbb_api::Response;
-use cbb_api::query::{ATTESTED_CAUSES_HEADER, ExportRequest, LOG_WARNING_HEADER, ResultCounts};
-use cbb_evidence::BUNDLE_MAGIC;
+use cbb_api::query::{ATTESTED_CAUSES_HEADER, ExportRequest, ResultCounts};
+use cbb_retrieval::{check_unknown_type, read_log_warning, read_unknown_type};
 use indicatif::HumanBytes;
 
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
-use crate::output_check::starts_with;
-use crate::selection::{SelectionArguments, read_unknown_type, warn_of_unknown_types};
+use crate::selection::{SelectionArguments, warn_of_unknown_types};
 
 /// Write the evidence bundle of a selection, which `cbb verify` checks offline
 #[derive(clap::Args)]
@@ -52,12 +51,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         let mut response = cbb_retrieval::start_export(&client, &request).await?;
         let counts = ResultCounts::from_response(&response)?;
         progress.suspend(|| warn_of_unknown_types(read_unknown_type(&response)));
-        if read_unknown_type(&response).is_some() && starts_with(&arguments.output, BUNDLE_MAGIC) {
-            let path = arguments.output.display();
-            let message =
-                format!("--output {path} is a bundle, and a --type matches nothing; correct it or name another file");
-            return Err(BadInput::new(message).into());
-        }
+        check_unknown_type(&response, &arguments.output).map_err(|cause| BadInput::new(format!("--output {cause}")))?;
         set_progress_template(&progress, "{spinner} downloading {bytes} at {bytes_per_sec}");
         progress.set_position(0);
         while let Some(chunk) = response.read_chunk().await? {
@@ -83,11 +77,5 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
 
 /// Prints why the bundle in `response` does not verify. Returns false if it does.
 pub fn print_log_warning(response: &Response) -> bool {
-    let Some(warning) = response.headers().get(LOG_WARNING_HEADER).and_then(|value| value.to_str().ok()) else {
-        return false;
-    };
-    eprintln!(
-        "warning: the bundle does not verify with the cluster's trust root: {warning}; check `cbb log status`, and export again"
-    );
-    true
+    read_log_warning(response).inspect(|warning| eprintln!("warning: {warning}")).is_some()
 }

@@ -10,6 +10,7 @@ mod secret;
 
 pub mod access;
 pub mod audit;
+pub mod backup;
 pub mod external;
 pub mod findings;
 pub mod history;

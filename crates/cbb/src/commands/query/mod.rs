@@ -23,7 +23,7 @@ use self::table::{ALIGNED_ROW_COUNT, EventTable, Rows};
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
-use crate::selection::{SelectionArguments, read_unknown_type, warn_of_unknown_types};
+use crate::selection::{SelectionArguments, warn_of_unknown_types};
 
 /// The JSON that is turned into table rows at once.
 const TABLE_BATCH_BYTES: usize = 1 << 20;
@@ -129,7 +129,7 @@ async fn write_reply(
     let (counts, unknown_types) = match &reply {
         QueryReply::Evaluated(answer) => (count_result(answer), answer.get_summary().unknown_types.clone()),
         QueryReply::Rendered(response) => {
-            (ResultCounts::from_response(response)?, Vec::from_iter(read_unknown_type(response)))
+            (ResultCounts::from_response(response)?, Vec::from_iter(cbb_retrieval::read_unknown_type(response)))
         }
     };
     warn_of_unknown_types(unknown_types);

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_api::backup::HEADER_PREFIX;
 use cbb_api::nodes::{CertificateAuthority, Membership};
 use cbb_archive::{ArchiveError, EncryptedObjects};
 use cbb_consensus::ControlError;
@@ -25,8 +26,6 @@ use crate::{Node, NodeIdentity};
 /// A backup file is this line, the SHA-256 of the rest, and a [`Backup`] in postcard.
 const HEADER: &str = "cbb backup 2\n";
 const VERSION_1_HEADER: &str = "cbb backup 1\n";
-/// The start of a backup of any version.
-pub const HEADER_PREFIX: &str = "cbb backup ";
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A backup cannot be read or restored.
