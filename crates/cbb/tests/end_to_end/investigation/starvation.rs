@@ -6,7 +6,8 @@ use serde_json::json;
 
 use super::*;
 use crate::harness::wait_until;
-use crate::robot_session::run_query;
+use crate::ingest::raw_robot::{FIRST_EVENT, RawRobot};
+use crate::robot_session::{list_events, run_query};
 
 /// Records `event_count` events of `payload_bytes` that do not compress, and returns their query.
 pub(super) async fn record_scans(cluster: &TestCluster, event_count: usize, payload_bytes: usize) -> QueryRequest {
@@ -83,4 +84,28 @@ async fn answers_a_zone_query_and_a_search_on_a_map_of_concentric_lanes() {
     assert_eq!((list_types(&answer["events"]), &answer["elsewhere"]), (vec!["inside".into()], &json!(["tug"])));
     let found = cluster.run(&format!("search {selection} --format json")).await.parse_json();
     assert_eq!(list_types(&found["events"]), ["inside"]);
+}
+
+#[tokio::test]
+async fn exports_a_chain_with_thousands_of_holes() {
+    const RUN_COUNT: usize = 6000;
+    let cluster = TestCluster::start().await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    robot.record_events(2 * RUN_COUNT, "");
+    let mut connection = robot.connect(0).await;
+    connection.upload(robot.genesis_segment.clone()).await.unwrap();
+    connection.upload(robot.build_segment(FIRST_EVENT - 1, FIRST_EVENT - 1)).await.unwrap();
+    let segments = Vec::from_iter((FIRST_EVENT..).step_by(2).take(RUN_COUNT).map(|it| robot.build_segment(it, it)));
+    for batch in segments.chunks(128) {
+        connection.upload_all(batch).await;
+    }
+    wait_until("the log has a leaf for each run", async || {
+        let entries = cluster.run("log entries").await.parse_json_lines();
+        let leaf_count: u64 = entries.iter().filter_map(|entry| entry["content"]["leaf_count"].as_u64()).sum();
+        (leaf_count >= RUN_COUNT as u64).then_some(())
+    })
+    .await;
+    let selection = "--site plant --from 2020-01-01T00:00:00Z --to 2120-01-01T00:00:00Z";
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    assert_eq!(list_events(&run_query(&cluster, OFFLINE).await).len(), RUN_COUNT);
 }

@@ -153,13 +153,14 @@ impl DecodedRobot {
     /// Returns whether a receipt was earlier than `leaves` allow.
     fn raise_receipts(&mut self, leaves: &[RangeLeaf]) -> bool {
         let (mut changes, runs) = (Vec::new(), Run::list(self));
-        for run in &runs {
-            // The segments before a fork can join the run of another branch in the bundle, which orders them differently.
-            let same_stream = runs.iter().filter(|other| (other.chain, other.class) == (run.chain, run.class));
-            let matched =
-                Vec::from_iter(leaves.iter().filter(|leaf| same_stream.clone().any(|it| it.is_matched_by(leaf))));
+        // The segments before a fork can join the run of another branch in the bundle, which orders them differently.
+        for stream_runs in runs.chunk_by(|left, right| (left.chain, left.class) == (right.chain, right.class)) {
+            let is_matched = |leaf: &&RangeLeaf| {
+                stream_runs.iter().any(|run| run.sequences.contains(leaf.last_sequence) && run.is_matched_by(leaf))
+            };
+            let matched = Vec::from_iter(leaves.iter().filter(is_matched));
             let leaf_index = LeafIndex::new(matched.iter().copied());
-            for (&segment_index, loaded) in run.indexes.iter().zip(run.iter()) {
+            for (&segment_index, loaded) in stream_runs.iter().flat_map(|run| run.indexes.iter().zip(run.iter())) {
                 for (receipt_index, receipt) in loaded.receipts.iter().enumerate() {
                     let covering = leaf_index.find_leaves(receipt.sequence).map(|index| matched[index]);
                     let time = covering.map(|leaf| get_min_receipt(self, loaded, receipt.sequence, leaf)).max();
