@@ -154,10 +154,8 @@ Fixed costs and timeouts do not shrink with the core, so such small nodes exagge
 
 ## What remains
 
-- The decay above. Dropping what a closed connection has queued, together with a budget floor of 256 KiB, did not help and was
-  removed: three nodes on 6% of a core acknowledged 1,326 and 637 events/s of 1,500 robots from 30 to 60 s, against 2,132 without
-  (development builds, a shared host; the 637 with debug logs). Goodput fell at about 30 s, when robots hedge. Still to try: hedge no
-  segment of a node that still answers time requests.
+- The decay above is [fixed](overload-collapse.md). An earlier attempt, which only dropped what a closed connection had queued and
+  lowered the budget's floor, did not help: 1,326 and 637 events/s against 2,132 without.
 - The first 10 s miss 90% of the best slice. Small segments that were sent before the throttle are still saved one by one, and in a
   profile of those seconds a fifth of the core was the kernel's first touch of fresh pages.
 - Urgent events still take seconds at the start of an overload.

@@ -18,6 +18,8 @@ use crate::context::Context;
 use crate::fencing::Placement;
 
 const LIVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The peers of an overloaded node are slow too, and a timeout wastes their work and closes the connection.
+const THROTTLED_LIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const BULK_TIMEOUT: Duration = Duration::from_secs(20);
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -203,7 +205,11 @@ impl Context {
         coordinator_version: u64,
         attachment: Vec<Bytes>,
     ) -> BoxFuture<'static, Result<Confirmation, String>> {
-        let timeout = if IS_LIVE { LIVE_TIMEOUT } else { BULK_TIMEOUT };
+        let timeout = match IS_LIVE {
+            true if self.live_admission.is_throttling() => THROTTLED_LIVE_TIMEOUT,
+            true => LIVE_TIMEOUT,
+            false => BULK_TIMEOUT,
+        };
         let call =
             self.mesh.call_with_attachment(peer, &Replicate::<IS_LIVE> { coordinator_version }, attachment, timeout);
         Box::pin(async move { call.await.map_err(|error| error.to_string())?.0 })

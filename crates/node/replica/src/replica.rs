@@ -116,6 +116,16 @@ impl Replica {
         replicas.into_iter().filter(|node| control.is_node_live(*node)).min_by_key(is_unwritable)
     }
 
+    /// Whether the node has more live segments than it can save, and throttles its robots.
+    pub fn is_overloaded(&self) -> bool {
+        self.0.live_admission.is_throttling()
+    }
+
+    /// Waits some seconds while the node is overloaded. For periodic work whose cost grows with the number of robots.
+    pub async fn yield_to_live_segments(&self) {
+        self.0.live_admission.yield_to_live_segments().await;
+    }
+
     /// Returns the control state with the chains and keys that saved segments prove, and that await a Raft majority.
     pub fn get_provisional_state(&self) -> Arc<cbb_control_state::ControlState> {
         self.0.get_provisional_state(None)

@@ -112,6 +112,7 @@ impl Worker {
                 Ok(interval) => tokio::time::sleep_until(start + interval).await,
                 Err(error) => return error,
             }
+            self.shared.replica.yield_to_live_segments().await;
             let revision = self.shared.progress.lock().revision;
             if checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL && revision != checkpoint_revision {
                 self.shared.exchange_checkpoints(&self.shards).await;

@@ -27,6 +27,7 @@ const FULL_BLOCKS_AGE: Duration = Duration::from_millis(6200);
 const MIN_SEPARATE_RECORD_BYTES: usize = 24 << 10;
 /// A live commit that takes this long is logged.
 const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(150);
+const FLUSH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The file that a writer appends to.
 struct CurrentLog {
@@ -73,6 +74,10 @@ pub(crate) fn start_log_writers(flusher: &Arc<Flusher>) {
     }
 }
 
+fn count_live_logs(files: &Files) -> usize {
+    files.open_logs.values().filter(|log| log.kind == FileKind::Log).count()
+}
+
 impl LogWriter {
     /// Writes records until the store fails or closes.
     async fn run(mut self) {
@@ -91,7 +96,10 @@ impl LogWriter {
         };
         let flush_through = self.tables.files.borrow().flush_through;
         let (now, config) = (Instant::now(), &self.tables.disk.config);
-        let age = self.log.as_ref().map_or(Duration::ZERO, |log| (now - log.created_at).div_f64(log.limit_share));
+        // Commits wait once two logs are closed, so a log does not age while the last one's flush is late.
+        let can_age = self.writer_index != LIVE_WRITER || count_live_logs(&self.tables.files.borrow()) < 2;
+        let aging_log = self.log.as_ref().filter(|_| can_age);
+        let age = aging_log.map_or(Duration::ZERO, |log| (now - log.created_at).div_f64(log.limit_share));
         // Live records arrive in their coordinators' batches, and wait for nothing more.
         let (max_length, interval) = match self.writer_index {
             LIVE_WRITER if age >= FULL_BLOCKS_AGE => (config.memtable_bytes / 6, Duration::ZERO),
@@ -113,6 +121,7 @@ impl LogWriter {
         let wakeup = channel.wakeup.notified();
         match (is_empty, &self.log) {
             (true, None) => wakeup.await,
+            (true, Some(_)) if !can_age => drop(tokio::time::timeout(FLUSH_CHECK_INTERVAL, wakeup).await),
             (true, Some(log)) => drop(tokio::time::timeout_at(log.created_at + config.max_log_age, wakeup).await),
             (false, _) => drop(tokio::time::timeout_at(self.next_commit, wakeup).await),
         }
@@ -125,9 +134,9 @@ impl LogWriter {
         let live_bytes: u64 = iter_logs(FileKind::Log).map(|log| log.length).sum();
         let memtable_bytes = self.tables.disk.config.memtable_bytes;
         match self.writer_index {
-            LIVE_WRITER => self.log.is_some() || iter_logs(FileKind::Log).count() < 2,
+            LIVE_WRITER => self.log.is_some() || count_live_logs(files) < 2,
             _ => {
-                (iter_logs(FileKind::Log).count() < 2 || live_bytes < memtable_bytes * 8 / 5)
+                (count_live_logs(files) < 2 || live_bytes < memtable_bytes * 8 / 5)
                     && (self.log.is_some() || iter_logs(FileKind::Data).count() < 2 * WRITER_COUNT)
             }
         }

@@ -27,6 +27,8 @@ const TREE_INTERVAL: Duration = Duration::from_secs(2);
 /// If a shard has no new tree for this long, every replica logs what it holds. A primary whose disk is
 /// full or has failed stays live, but holds nothing new.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(6);
+/// The same on an overloaded node, whose primary is probably just slow.
+const OVERLOADED_TAKEOVER_DELAY: Duration = Duration::from_secs(30);
 const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(250);
 const PRIMARY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A tree takes no further stream once it has this many. A shard with more work builds the next without a pause.
@@ -52,7 +54,8 @@ pub(crate) async fn supervise_shards(context: Arc<Context>) {
                 Some(&(tree, since)) if tree == latest => since,
                 _ => now,
             };
-            let is_stalled = now >= since + TAKEOVER_DELAY;
+            let delay = if context.replica.is_overloaded() { OVERLOADED_TAKEOVER_DELAY } else { TAKEOVER_DELAY };
+            let is_stalled = now >= since + delay;
             latest_trees.insert(shard.id, (latest, if is_stalled { now } else { since }));
             if (is_stalled || context.replica.is_primary(shard.id))
                 && let Entry::Vacant(entry) = context.unlogged_counts.lock().entry(shard.id)
@@ -101,6 +104,7 @@ impl TreeBuilder {
             if !self.context.replica.is_primary(self.shard) {
                 break;
             }
+            self.context.replica.yield_to_live_segments().await;
         }
         self.context.task_failures.clear_task(LogTask::TreeBuilder(self.shard));
         self.context.unlogged_counts.lock().remove(&self.shard);

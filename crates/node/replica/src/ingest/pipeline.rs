@@ -31,6 +31,9 @@ const INLINE_TIME_DIVISOR: u32 = 2;
 /// After its acknowledgement, backlog keeps its share of the budget for at most this long while the
 /// third replica writes it. Outrunning a healthy replica would only turn writes into costlier repairs.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Segments that find no quorum keep their turns this long. Their robots resend them, so a node that
+/// throttles would otherwise spend all of its time on verifying them.
+const FAILED_TURN_DURATION: Duration = Duration::from_secs(3);
 
 /// Why a submitted segment or entry was not saved.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -262,7 +265,9 @@ async fn save_uploads(
     };
     let ranges: Vec<_> =
         records.iter().map(|record| (record.get_summary().stream.chain, record.get_summary().range)).collect();
+    let mut has_no_quorum = false;
     let answer_upload = |index: usize, outcome: Result<(), WriteError>| {
+        has_no_quorum |= matches!(outcome, Err(WriteError::NoQuorum(_)));
         let (upload, (chain, range)) = (&uploads[index], ranges[index]);
         match outcome {
             Ok(()) => {
@@ -283,6 +288,9 @@ async fn save_uploads(
     let mut stragglers = std::pin::pin!(stragglers);
     let is_complete =
         class == UploadClass::Backlog && tokio::time::timeout(THIRD_COPY_TIMEOUT, &mut stragglers).await.is_ok();
+    if has_no_quorum && class == UploadClass::Live && context.live_admission.is_throttling() {
+        tokio::time::sleep(FAILED_TURN_DURATION).await;
+    }
     release_uploads(context, class, uploads);
     if !is_complete {
         stragglers.await;

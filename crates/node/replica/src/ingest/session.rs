@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use cbb_control_state::Robot;
+use cbb_control_state::{QUORUM_SIZE, Robot};
 use cbb_format::{Finding, FindingKind, PublicKey, RobotId, SiteId};
 use cbb_platform::{EventLoopKind, Permit, WorkClass};
 use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
 use cbb_protocol::{Frame, FrameReader, RobotConnection};
 use futures::FutureExt;
 use tokio::io::AsyncRead;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::pipeline::{Upload, UploadClass};
@@ -35,6 +35,9 @@ const TURN_DURATION: Duration = Duration::from_secs(5);
 const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A connection loses its credit when its site is this far ahead of its backlog budget.
 const MAX_SITE_DEBT: Duration = Duration::from_secs(1);
+/// The least time after which a refused robot returns, and the same while the node throttles.
+const RETRY_DELAY_MS: u32 = 100;
+const THROTTLED_RETRY_DELAY_MS: u32 = 1500;
 const MIN_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 
@@ -146,6 +149,8 @@ struct Connection {
     /// The backlog that has arrived since the last segment within that budget.
     excess_bytes: AtomicUsize,
     has_backlog_segment: Notify,
+    /// Closes its receivers when the connection ends.
+    lifetime: watch::Sender<()>,
 }
 
 impl Connection {
@@ -163,6 +168,7 @@ impl Connection {
             is_over_budget: false.into(),
             excess_bytes: 0.into(),
             has_backlog_segment: Notify::new(),
+            lifetime: watch::Sender::new(()),
         }
     }
 
@@ -337,13 +343,26 @@ impl Connection {
         let admission = context.live_admission.admit_in_turn(live, length, connection_bytes);
         // The robot must learn of the throttle before its answer.
         self.session.has_outbound.notify_one();
+        let mut has_closed = self.lifetime.subscribe();
         self.context.tasks.spawn(async move {
-            let Some(permit) = admission.await else {
+            let permit = tokio::select! {
+                biased;
+                // The robot sends the segment again, and would not hear this answer.
+                _ = has_closed.changed() => return,
+                permit = admission => permit,
+            };
+            let Some(permit) = permit else {
                 return upload.refuse(&context, context.create_unavailable_refusal("the node is overloaded".into()));
             };
             upload.permits.push(permit);
             context.ingest.pipelines.submit(UploadClass::Live, upload, false);
         });
+    }
+
+    fn has_live_quorum(&self) -> bool {
+        let control = &self.context.control;
+        let replicas = control.get_state().get_robot_shard(self.session.robot).map(|shard| shard.replicas);
+        replicas.into_iter().flatten().filter(|node| control.is_node_live(*node)).count() >= QUORUM_SIZE
     }
 
     async fn submit_upload(&self, mut upload: Upload, is_expedited: bool) {
@@ -352,6 +371,11 @@ impl Connection {
         let unanswered_bytes = self.unanswered_bytes.fetch_add(cost, Ordering::Relaxed);
         let class = self.classify_upload(is_expedited);
         match &self.live {
+            // These pass the queue, so nothing else limits the work that their retries waste.
+            Some(_) if is_expedited && live_admission.is_throttling() && !self.has_live_quorum() => {
+                let cause = "the node is overloaded, and no other replica answers it".to_owned();
+                return upload.refuse(&self.context, self.context.create_unavailable_refusal(cause));
+            }
             Some(_) if live_admission.admit_at_once(cost, is_expedited) => {}
             Some(live) => return self.queue_live_upload(live, upload, unanswered_bytes),
             None => {
@@ -378,7 +402,9 @@ impl Context {
 
     /// The retry time is random, so that refused robots do not return together.
     pub(super) fn create_unavailable_refusal(&self, cause: String) -> Refusal {
-        Refusal::Unavailable { cause, retry_after_ms: 100 + self.platform.generate_random::<u32>() % 200 }
+        let min_delay_ms = if self.live_admission.is_throttling() { THROTTLED_RETRY_DELAY_MS } else { RETRY_DELAY_MS };
+        let retry_after_ms = min_delay_ms + self.platform.generate_random::<u32>() % (2 * min_delay_ms);
+        Refusal::Unavailable { cause, retry_after_ms }
     }
 }
 

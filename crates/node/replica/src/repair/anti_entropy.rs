@@ -55,6 +55,7 @@ async fn run_rounds(context: Arc<Context>) {
         let inventories = context.refresh_inventories(&state, &shards, &choose_peer).await;
         // What a peer listed may still be on its way here, so it is compared an interval later.
         tokio::time::sleep(context.options.anti_entropy_interval).await;
+        context.live_admission.yield_to_live_segments().await;
         for ((shard, peer), inventory) in inventories {
             // A range is compared once, in the round in which it has stopped growing.
             let [previous, earlier] = history.remove(&(shard, peer)).unwrap_or_default();

@@ -19,8 +19,12 @@ use tokio::time::Instant;
 
 use super::{get_cost, get_flow};
 
-/// The budget never shrinks below one part in this many of its maximum.
+/// The budget never shrinks below one part in this many of its maximum, so that a burst starts no throttle.
 const MIN_BUDGET_DIVISOR: usize = 16;
+/// The same while the node throttles. A slow node's work in progress must not outlast the timeouts.
+const MIN_THROTTLED_BUDGET_DIVISOR: usize = 128;
+/// Expedited segments may use this many budgets, and at most two of the largest.
+const EXPEDITED_BUDGET_FACTOR: usize = 32;
 /// A larger segment takes no more of the budget than this. The pool of frames bounds its memory.
 const MAX_SEGMENT_COST_BYTES: usize = 128 << 10;
 /// The throttle ends after this many ticks without a wait.
@@ -33,8 +37,12 @@ const MAX_BATCH_BYTES: usize = 2 << 20;
 /// The batches of all connections of one site. Past its memory for frames, urgent segments would wait behind them.
 const MAX_SITE_BYTES: usize = 28 << 20;
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
-/// A segment is refused behind one of its site that has waited a quarter of this.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(100);
+const MAX_INTERVAL: Duration = Duration::from_secs(60);
+/// A waiting segment is refused if its site has had no turn for this long. While the queue moves, it would only return.
+const STALL_TIMEOUT: Duration = Duration::from_secs(25);
+/// Periodic work waits at most this long for the end of a throttle.
+const MAX_YIELD_DURATION: Duration = Duration::from_secs(10);
+const YIELD_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 fn get_live_cost(length: usize) -> usize {
     get_cost(length).min(MAX_SEGMENT_COST_BYTES)
@@ -54,6 +62,7 @@ struct Site {
     /// The bytes that recently had their turn.
     service: f64,
     last_wait: Duration,
+    turn_count: u64,
     connection_count: usize,
 }
 
@@ -105,8 +114,16 @@ impl LiveAdmission {
         LiveConnection(site_id, site)
     }
 
-    pub(super) fn is_throttling(&self) -> bool {
+    pub fn is_throttling(&self) -> bool {
         self.throttle_tick_count.load(Relaxed) > 0
+    }
+
+    /// Waits while the node throttles, for at most [`MAX_YIELD_DURATION`].
+    pub async fn yield_to_live_segments(&self) {
+        let deadline = Instant::now() + MAX_YIELD_DURATION;
+        while self.is_throttling() && Instant::now() < deadline {
+            tokio::time::sleep(YIELD_CHECK_INTERVAL).await;
+        }
     }
 
     pub(super) fn extend_throttle(&self) {
@@ -116,15 +133,16 @@ impl LiveAdmission {
     /// Returns the limit of `connection`. Its interval paces the robots that do not wait for their answers.
     pub fn get_throttle(&self, connection: &LiveConnection) -> Option<Throttle> {
         let site = self.is_throttling().then(|| connection.1.lock())?;
-        let interval_ms = (site.last_wait / 2).max(MIN_INTERVAL).as_millis() as u16;
+        let interval_ms = (site.last_wait / 2).clamp(MIN_INTERVAL, MAX_INTERVAL).as_millis() as u16;
         Some(Throttle { interval_ms, batch_bytes: NonZeroU32::new(site.get_batch_bytes() as u32)? })
     }
 
-    /// Admits a segment that need not wait. An expedited one may use the largest budget, and passes the queue.
+    /// Admits a segment that need not wait. An expedited one may exceed the budget, and passes the queue.
     pub fn admit_at_once(&self, length: usize, is_expedited: bool) -> bool {
+        let budget_bytes = self.budget_bytes.load(Relaxed);
         let is_admitted = match is_expedited {
-            true => self.get_admitted_bytes() < 2 * self.max_budget_bytes,
-            false => !self.is_throttling() && self.get_admitted_bytes() < self.budget_bytes.load(Relaxed),
+            true => self.get_admitted_bytes() < (EXPEDITED_BUDGET_FACTOR * budget_bytes).min(2 * self.max_budget_bytes),
+            false => !self.is_throttling() && self.get_admitted_bytes() < budget_bytes,
         };
         if is_admitted {
             self.admitted_bytes.fetch_add(get_live_cost(length), Relaxed);
@@ -135,7 +153,7 @@ impl LiveAdmission {
     }
 
     /// Admits a segment in its site's turn, unless its connection, which has `connection_bytes` in progress,
-    /// ignores the throttle, or the wait is too long.
+    /// ignores the throttle, or the queue has stalled.
     pub fn admit_in_turn(
         self: &Arc<Self>,
         connection: &LiveConnection,
@@ -146,10 +164,18 @@ impl LiveAdmission {
         let (flow, cost) = (get_flow(WorkClass::Live, connection.0), get_live_cost(length));
         async move {
             (connection_bytes <= 2 * site.lock().get_batch_bytes()).then_some(())?;
-            let permit = admission.turns.acquire_within(flow, cost, QUEUE_TIMEOUT).await?;
+            let mut turn = std::pin::pin!(admission.turns.acquire(flow, cost));
+            let permit = loop {
+                let turn_count = site.lock().turn_count;
+                match tokio::time::timeout(STALL_TIMEOUT, &mut turn).await {
+                    Ok(permit) => break permit,
+                    Err(_) => (site.lock().turn_count > turn_count).then_some(())?,
+                }
+            };
             admission.admitted_bytes.fetch_add(cost, Relaxed);
             let mut site = site.lock();
             (site.service, site.last_wait) = (site.service + length as f64, start.elapsed());
+            site.turn_count += 1;
             Some(permit)
         }
     }
@@ -179,7 +205,8 @@ impl LiveAdmission {
 
     /// Sets the budget, and ages the throttle. Call it once per tick.
     pub(super) fn set_budget(&self, budget_bytes: usize) {
-        let budget_bytes = budget_bytes.clamp(self.max_budget_bytes / MIN_BUDGET_DIVISOR, self.max_budget_bytes);
+        let divisor = if self.is_throttling() { MIN_THROTTLED_BUDGET_DIVISOR } else { MIN_BUDGET_DIVISOR };
+        let budget_bytes = budget_bytes.clamp(self.max_budget_bytes / divisor, self.max_budget_bytes);
         self.budget_bytes.store(budget_bytes, Relaxed);
         self.turns.set_capacity(budget_bytes, usize::MAX);
         self.sites.lock().values().for_each(|site| site.lock().service *= SERVICE_DECAY);
@@ -209,6 +236,20 @@ mod tests {
         assert_eq!([0, 1 << 20].map(|bytes| admit(bytes).unwrap().is_some()), [true, false]);
         (0..THROTTLE_TICK_COUNT).for_each(|_| admission.set_budget(0));
         assert_eq!(admission.get_throttle(connection), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refuses_a_waiting_segment_only_when_the_queue_has_stalled() {
+        let admission = Arc::new(LiveAdmission::new(100_000));
+        let connection = &admission.add_connection(None);
+        let is_served = async |service_time| {
+            let permit = admission.admit_in_turn(connection, 100_000, 0).await;
+            sleep(service_time).await;
+            permit.is_some()
+        };
+        let outcomes = futures::future::join_all([Duration::from_secs(10); 20].map(&is_served)).await;
+        assert_eq!(outcomes, [true; 20]);
+        assert_eq!(futures::future::join_all([Duration::from_secs(200); 2].map(&is_served)).await, [true, false]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,11 +1,14 @@
 //! Write-ahead logs that become data files, because they fill faster than they can be rewritten.
 
+use std::time::Duration;
+
 use cbb_format::{Segment, SequenceRange};
 use cbb_platform::{FileSystem, MemoryFileSystem};
 use cbb_storage::testing::TestChain;
 use cbb_storage::{DamageKind, Priority, Store, StoreConfig};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
+use tokio::time::Instant;
 
 use crate::support::*;
 
@@ -83,4 +86,28 @@ async fn a_rewrite_follows_the_rate_of_live_records_and_survives_a_power_loss() 
     // The log has about 60 records, and its rewrite ends when about half as many new ones have arrived.
     assert!((20..30).contains(&data_lengths.len()), "{data_lengths:?}");
     assert_eq!(store.get_stats().kept_log_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_do_not_wait_for_a_flush_that_outlasts_the_age_of_a_log() {
+    let (disk, mut chain, mut random) = (MemoryFileSystem::default(), TestChain::new(1), StdRng::seed_from_u64(1));
+    let max_log_age = Duration::from_millis(20);
+    let config = StoreConfig { memtable_bytes: 64 << 20, max_log_age, ..create_small_config() };
+    let store = open_store_with(&disk, config).await;
+    let mut insert_event = async |payload_bytes| {
+        let mut payload = vec![0; payload_bytes];
+        random.fill_bytes(&mut payload);
+        let (sequence, start) = (chain.append_event("camera", payload), Instant::now());
+        insert_one(&store, chain.build_record(sequence, sequence), Priority::Live).await;
+        assert_eq!(start.elapsed(), Duration::ZERO, "sequence={sequence}");
+    };
+    for _ in 0..60 {
+        insert_event(200 << 10).await;
+    }
+    let start = Instant::now();
+    while list_files(&disk, "index").iter().all(|(_, length)| *length == 0) {
+        tokio::time::sleep(max_log_age / 2).await;
+        insert_event(10).await;
+    }
+    assert!(start.elapsed() > 4 * max_log_age);
 }

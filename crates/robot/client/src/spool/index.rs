@@ -220,6 +220,11 @@ impl SpoolIndex {
         }
     }
 
+    /// Returns whether an investigation or a refused segment waits for backlog.
+    pub fn is_backlog_awaited(&self) -> bool {
+        !self.windows.is_empty() || self.blocked_key.is_some()
+    }
+
     /// Returns the next backlog segments and whether they are prioritized, and marks them as in flight.
     /// Unless `has_credit`, only prioritized windows and genesis entries are taken.
     /// `get_clock_offset` converts a segment's monotonic times to true time.

@@ -52,9 +52,9 @@ struct LiveSegment {
 pub(crate) struct LiveQueue {
     segments: VecDeque<LiveSegment>,
     byte_count: usize,
-    /// Segments do not expire by age while a node throttles them. As backlog they would cost it a
+    /// The interval of the node's throttle. Segments do not expire by age while there is one. As backlog they would cost it a
     /// connection, probes and a hole to track, when it has the least CPU to spare.
-    pub is_throttled: bool,
+    pub throttle_interval: Option<Duration>,
 }
 
 impl LiveQueue {
@@ -83,7 +83,7 @@ impl LiveQueue {
 
     /// Returns the unsent segments that are too old, or all of them if there are too many.
     pub(super) fn list_expired_keys(&self, now: Instant) -> Vec<SegmentKey> {
-        match (self.byte_count > MAX_LIVE_BYTES, self.is_throttled) {
+        match (self.byte_count > MAX_LIVE_BYTES, self.throttle_interval.is_some()) {
             (true, _) => Self::list_expirable_keys(self.iter_unsent(), now),
             (false, true) => Vec::new(),
             (false, false) => self.list_old_keys(now),

@@ -64,6 +64,11 @@ impl Connector {
         self.failure_count = 0;
     }
 
+    /// Abandons the attempts in progress.
+    pub fn cancel_attempts(&mut self) {
+        (self.attempts, self.attempted_nodes) = (JoinSet::new(), Vec::new());
+    }
+
     /// Notes that `node` saves segments.
     pub fn report_success(&mut self, node: &NodeContact) {
         self.failed_nodes.retain(|failed| failed.id != node.id);

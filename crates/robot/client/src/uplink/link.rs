@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::num::NonZeroU32;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -15,6 +16,12 @@ use crate::shared::Shared;
 use crate::spool::{EncodedSegment, SegmentBatch, SegmentKey, merge_segments};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+/// A node whose handshake takes this long is presumed to throttle, until it answers a time request.
+const SLOW_HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
+/// A throttle with a longer interval shows a long queue.
+const LONG_THROTTLE_INTERVAL: Duration = Duration::from_secs(3);
+const PRESUMED_BATCH_BYTES: NonZeroU32 = NonZeroU32::new(16 << 10).unwrap();
+const MAX_MESSAGE_DELAY: Duration = Duration::from_secs(8);
 /// An invalid segment is never discarded: the fault may have been in transit or in the node.
 const INVALID_RETRY_DELAY: Duration = Duration::from_secs(60);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -62,6 +69,10 @@ pub(super) struct Link {
     /// The monotonic time and the instant of the unanswered time request.
     pub time_request: Option<(u64, Instant)>,
     pub time_requested_at: Instant,
+    /// Whether the last holdings on this connection had backlog.
+    pub has_declared_backlog: bool,
+    /// The duration of the last time request, or of the handshake.
+    pub round_trip: Duration,
 }
 
 impl Link {
@@ -69,8 +80,11 @@ impl Link {
     pub async fn connect(shared: &Shared, platform: &Platform, node: NodeContact, lane: Lane) -> io::Result<Box<Self>> {
         // Boxed, so that the lanes' tasks do not keep space for a handshake.
         let connection = Box::pin(robot::connect(platform, &shared.identity, &node, shared.config.fleet, lane));
+        let start = Instant::now();
         let (reader, writer) = timeout(CONNECT_TIMEOUT, connection).await??;
         let now = Instant::now();
+        let presumed_throttle =
+            Throttle { interval_ms: (now - start).as_millis() as u16, batch_bytes: PRESUMED_BATCH_BYTES };
         Ok(Box::new(Self {
             node,
             lane,
@@ -86,10 +100,12 @@ impl Link {
             answered_at: now,
             retry_at: now,
             expedited_retry_at: now,
-            throttle: None,
+            throttle: (now - start >= SLOW_HANDSHAKE_DURATION).then_some(presumed_throttle),
             last_batch: (now, 0.0),
             time_request: None,
             time_requested_at: now,
+            has_declared_backlog: false,
+            round_trip: now - start,
         }))
     }
 
@@ -146,6 +162,21 @@ impl Link {
         self.throttle.map_or(Duration::ZERO, |throttle| Duration::from_millis(throttle.interval_ms.into()))
     }
 
+    /// Whether the node throttles, and also answers late or has a long queue.
+    pub fn is_severely_throttled(&self) -> bool {
+        self.throttle.is_some()
+            && (self.round_trip >= SLOW_HANDSHAKE_DURATION || self.get_throttle_interval() > LONG_THROTTLE_INTERVAL)
+    }
+
+    /// Returns the least time between two periodic messages. They would take all of a slow node's CPU.
+    pub fn get_message_delay(&self) -> Duration {
+        (self.get_throttle_interval() / 2).min(MAX_MESSAGE_DELAY)
+    }
+
+    pub fn has_unanswered_expedited_segment(&self) -> bool {
+        self.unanswered.iter().any(|segment| segment.is_expedited)
+    }
+
     pub fn is_flushed(&self) -> bool {
         self.is_flushed
     }
@@ -194,7 +225,9 @@ impl Link {
                     self.handle_refusal(shared, &segment, refusal, now);
                 }
             }
-            NodeMessage::Time { .. } => self.time_request = None,
+            NodeMessage::Time { .. } => {
+                self.round_trip = self.time_request.take().map_or(self.round_trip, |(_, sent_at)| now - sent_at);
+            }
             NodeMessage::Throttle(throttle) => self.throttle = *throttle,
             NodeMessage::Prioritize { window } => {
                 shared.uplink.lock().index.prioritize_window(*window, now);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cbb_format::system::Anchor;
 use cbb_platform::WorkClass;
-use cbb_protocol::robot::{NodeContact, NodeMessage, RobotMessage};
+use cbb_protocol::robot::{Holdings, NodeContact, NodeMessage, RobotMessage};
 use tokio::time::{Instant, sleep_until};
 
 use super::connector::{Connector, Demand};
@@ -28,9 +28,12 @@ const COALESCING_TIME: Duration = Duration::from_millis(50);
 const MAX_ANCHOR_DELAY: Duration = Duration::from_secs(1);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(75);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
-/// The hedge delay of a throttled link's segments, and the least of its time requests.
+/// The least hedge delay of a throttled link's segments, and the same in intervals of its throttle.
 const THROTTLED_HEDGE_DELAY: Duration = Duration::from_secs(30);
+const THROTTLED_HEDGE_INTERVAL_COUNT: u32 = 8;
+/// The least hedge delay of its time requests, and the same in its last round trips.
 const MIN_THROTTLED_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const THROTTLED_HEDGE_ROUND_TRIP_COUNT: u32 = 3;
 /// After a hedge, the lane returns to a more preferred replica no sooner than this.
 const RETURN_DELAY: Duration = Duration::from_secs(10);
 /// A connection is half-open if the node owes an answer and sends nothing for this long, plus
@@ -136,6 +139,18 @@ async fn exchange_frames(link: &mut Option<Box<Link>>) -> io::Result<NodeMessage
     }
 }
 
+/// Returns how long a segment can wait in the queue of `link`'s node, or zero without a throttle.
+fn get_throttled_segment_delay(link: &Link) -> Duration {
+    let delay = THROTTLED_HEDGE_DELAY.max(link.get_throttle_interval() * THROTTLED_HEDGE_INTERVAL_COUNT);
+    link.throttle.map_or(Duration::ZERO, |_| delay)
+}
+
+/// Returns how long a time request can wait in the socket of `link`'s node, or zero without a throttle.
+fn get_throttled_request_delay(link: &Link) -> Duration {
+    let delay = MIN_THROTTLED_HEDGE_DELAY.max(link.round_trip * THROTTLED_HEDGE_ROUND_TRIP_COUNT);
+    link.throttle.map_or(Duration::ZERO, |_| delay)
+}
+
 /// The earliest time at which the lane has something to do.
 struct Deadline {
     now: Instant,
@@ -203,6 +218,8 @@ impl LiveLane {
             {
                 Demand::Primary
             }
+            // A handshake costs the cluster as much as hundreds of events.
+            [Some(primary), _] if primary.is_severely_throttled() => Demand::None,
             [_, None] if self.shared.config.options.standby_connection => Demand::Standby,
             links if links.iter().flatten().all(|link| self.get_rank(&link.node) != Some(0)) => Demand::Preferred,
             _ => Demand::None,
@@ -223,17 +240,16 @@ impl LiveLane {
             None => is_overdue(segment_time.or(request_time), delay),
             // Segments wait in the node's queue, and a hedge would add to the cluster's load. Time requests do not wait.
             Some(_) => {
-                is_overdue(segment_time, THROTTLED_HEDGE_DELAY)
-                    || is_overdue(request_time, delay.max(MIN_THROTTLED_HEDGE_DELAY))
+                is_overdue(segment_time, get_throttled_segment_delay(link))
+                    || is_overdue(request_time, delay.max(get_throttled_request_delay(link)))
             }
         }
     }
 
     fn is_unreachable(&self, link: &Link, deadline: &mut Deadline) -> bool {
         let silent_since = link.time_request.map(|(_, sent_at)| sent_at).max(link.silent_since);
-        link.time_request
-            .and(silent_since)
-            .is_some_and(|since| deadline.is_due(since + self.latency.get_hedge_delay() * 4))
+        let delay = (self.latency.get_hedge_delay() * 4).max(get_throttled_request_delay(link));
+        link.time_request.and(silent_since).is_some_and(|since| deadline.is_due(since + delay))
     }
 
     /// A hedge is a change of primary: the old link stays open, and its answers still count. The
@@ -259,7 +275,8 @@ impl LiveLane {
         let mut uplink = self.shared.uplink.lock();
         let is_hedge =
             self.links[1].as_ref().is_some_and(|standby| standby.silent_since.is_some() || standby.retry_at > now);
-        uplink.index.live_queue.is_throttled &= primary.is_some();
+        uplink.index.live_queue.throttle_interval =
+            primary.and_then(|link| link.throttle.map(|_| link.get_throttle_interval()));
         uplink.hedge_count += u64::from(is_hedge);
         uplink.index.live_queue.requeue_segments(|key| !primary.is_some_and(|link| link.has_sent(key)));
         if std::mem::replace(&mut uplink.live_node, primary.map(|link| link.node.clone())).is_none() {
@@ -271,19 +288,28 @@ impl LiveLane {
     }
 
     fn send_holdings(&mut self, deadline: &mut Deadline) {
-        let Some(primary) = &mut self.links[0] else {
+        let [Some(primary), standby] = &mut self.links else {
             return;
         };
         let mut uplink = self.shared.uplink.lock();
-        uplink.index.live_queue.is_throttled = primary.throttle.is_some();
+        uplink.index.live_queue.throttle_interval = primary.throttle.map(|_| primary.get_throttle_interval());
         uplink.index.expire_live_segments(deadline.now);
         let has_backlog = uplink.index.get_backlog_bytes() > 0;
         let is_due = self.holdings_at.map_or(has_backlog, |holdings_at| deadline.is_due(holdings_at));
         if std::mem::take(&mut uplink.should_send_holdings) || is_due {
+            // A former primary hears nothing of the upload's progress, so it must stop counting the backlog.
+            let mut former_primary =
+                standby.as_mut().filter(|link| link.has_declared_backlog && (is_due || !has_backlog));
+            primary.has_declared_backlog = has_backlog;
             for holdings in uplink.index.list_holdings(self.shared.chain) {
+                if let Some(link) = &mut former_primary {
+                    link.send_message(&RobotMessage::Holdings(Holdings { backlog_bytes: 0, ..holdings.clone() }));
+                    link.has_declared_backlog = false;
+                }
                 primary.send_message(&RobotMessage::Holdings(holdings));
             }
-            self.holdings_at = has_backlog.then_some(deadline.now + HOLDINGS_INTERVAL);
+            let interval = primary.get_message_delay().max(HOLDINGS_INTERVAL);
+            self.holdings_at = has_backlog.then_some(deadline.now + interval);
             if has_backlog {
                 self.shared.wake_backlog_lane.notify_one();
             }
@@ -367,8 +393,12 @@ impl LiveLane {
             let is_retry = self.has_requested_final_anchor;
             request_at = request_at.min(if is_retry { self.probed_at + ANCHOR_RETRY_DELAY } else { now });
         }
-        let max_delay =
-            if request_at == self.anchor_at && self.is_anchor_periodic { MAX_ANCHOR_DELAY } else { Duration::ZERO };
+        let max_delay = match request_at == self.anchor_at && self.is_anchor_periodic {
+            false => Duration::ZERO,
+            // Only a late time request makes a throttled link fail over.
+            true if primary.has_unanswered_expedited_segment() => MAX_ANCHOR_DELAY,
+            true => primary.get_message_delay().max(MAX_ANCHOR_DELAY),
+        };
         let can_coalesce = has_sent_segment && now >= self.probed_at + FAST_PROBE_INTERVAL;
         if (can_coalesce && request_at <= now + COALESCING_TIME) || deadline.is_due(request_at + max_delay) {
             primary.request_time(&self.shared, now);
@@ -385,7 +415,7 @@ impl LiveLane {
             let allowance = hedge_delay * 4 + Duration::from_secs_f64(transfer_seconds);
             let silence_timeout = link.throttle.map_or(SILENCE_TIMEOUT, |_| THROTTLED_SILENCE_TIMEOUT);
             let silence_end = link.silent_since.map(|since| since + silence_timeout);
-            let timeout = ANSWER_TIMEOUT + link.throttle.map_or(Duration::ZERO, |_| THROTTLED_HEDGE_DELAY);
+            let timeout = ANSWER_TIMEOUT + get_throttled_segment_delay(link);
             let answer_end = oldest.map(|segment| segment.sent_at.max(link.answered_at) + timeout);
             silence_end.into_iter().chain(answer_end).min().map(|end| end + allowance)
         };
@@ -416,6 +446,9 @@ impl LiveLane {
 
     fn add_link(&mut self, link: Option<Box<Link>>) {
         let Some(link) = link else { return };
+        if link.throttle.is_some() {
+            self.connector.cancel_attempts();
+        }
         let rank = self.get_rank(&link.node);
         match &self.links {
             [None, _] => {
@@ -484,7 +517,8 @@ impl LiveLane {
             let directory = self.shared.directory.clone();
             drop(self.shared.platform.run_blocking(WorkClass::Disk, move || file.write(&directory)));
         }
-        self.anchor_at = now + if is_recorded { ANCHOR_INTERVAL } else { ANCHOR_RETRY_DELAY };
+        let message_delay = self.links[0].as_ref().map_or(Duration::ZERO, |link| link.get_message_delay());
+        self.anchor_at = now + if is_recorded { ANCHOR_INTERVAL } else { ANCHOR_RETRY_DELAY.max(message_delay) };
         self.is_anchor_periodic = is_recorded;
         if is_needed && (is_recorded || result == Some(Err(crate::RecordError::Closed))) {
             self.shared.uplink.lock().anchor_needed_after = None;

@@ -49,6 +49,11 @@ pub struct Store {
     /// The size of all segments that asked to pass the throttle.
     pub expedited_bytes: usize,
     pub holdings: Vec<Holdings>,
+    /// The backlog that each node was last told of.
+    pub declared_backlog_bytes: BTreeMap<NodeId, u64>,
+    pub time_request_count: usize,
+    /// The lane of each connection whose handshake was completed.
+    pub lanes: Vec<Lane>,
     pub is_forked: bool,
     pub answer: Answer,
     pub replicas: Vec<NodeContact>,
@@ -200,6 +205,7 @@ async fn serve_robot(
             match frame.decode()? {
                 RobotMessage::Hello { lane: announced_lane, .. } => {
                     lane = announced_lane;
+                    store.lanes.push(lane);
                     store.keys.insert(public_key.get_id(), public_key);
                     replies.push(NodeMessage::Placement { epoch: store.epoch, replicas: store.replicas.clone() });
                     replies.push(NodeMessage::Credit { window_bytes: 1 << 20 });
@@ -212,6 +218,7 @@ async fn serve_robot(
                     segment_count += 1;
                 }
                 RobotMessage::TimeRequest { monotonic_time } => {
+                    store.time_request_count += 1;
                     let (now, error) = (clock.get_wall_time(), Duration::from_millis(1).as_nanos() as i64);
                     let time = TimeInterval { earliest: now - error, latest: now + error };
                     replies.push(NodeMessage::Throttle(store.throttle));
@@ -220,7 +227,10 @@ async fn serve_robot(
                         time: Some((Beacon::new(id, time, &key), time)),
                     });
                 }
-                RobotMessage::Holdings(holdings) => store.holdings.push(holdings),
+                RobotMessage::Holdings(holdings) => {
+                    store.declared_backlog_bytes.insert(id, holdings.backlog_bytes);
+                    store.holdings.push(holdings);
+                }
             }
         }
         replies.iter().for_each(|reply| writer.queue_frame(reply, None));

@@ -221,3 +221,20 @@ async fn moves_the_backlog_away_from_a_paused_node() {
     record_for(&robot, 15 * SECOND).await;
     assert_eq!(robot.get_status().backlog_bytes, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn leaves_no_drained_backlog_declared_at_a_former_primary() {
+    let cluster = FakeCluster::start().await;
+    cluster.network.0.lock().uplink_bytes_per_second = Some(2e5);
+    let robot = TestRobot::enroll(&cluster, 1).open_with_backlog(300 * SECOND).start(Arc::new(()));
+    record_for(&robot, 4 * SECOND).await;
+    let node = robot.get_status().node.unwrap();
+    cluster.set_node_state(node, HostState::Paused);
+    record_for(&robot, 2 * SECOND).await;
+    cluster.set_node_state(node, HostState::Up);
+    assert!(cluster.lock_store().declared_backlog_bytes.values().filter(|bytes| **bytes > 0).count() > 1);
+    record_for(&robot, 120 * SECOND).await;
+    assert_eq!(robot.get_status().backlog_bytes, 0);
+    let declared_bytes = cluster.lock_store().declared_backlog_bytes.clone();
+    assert!(declared_bytes.values().all(|bytes| *bytes == 0), "{declared_bytes:?}");
+}

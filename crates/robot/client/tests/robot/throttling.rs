@@ -147,3 +147,52 @@ async fn keeps_its_connection_to_a_throttling_node_that_answers_late() {
     record_for(&robot, 30 * SECOND).await;
     assert!(!robot.get_status().is_connected);
 }
+
+fn set_long_queue(cluster: &FakeCluster) {
+    cluster.lock_store().throttle = Some(Throttle { interval_ms: 20_000, batch_bytes: 20_000.try_into().unwrap() });
+}
+
+#[tokio::test(start_paused = true)]
+async fn waits_for_its_turn_in_a_long_queue_with_few_messages() {
+    let (cluster, _machine, robot) = start_throttled_robot(20_000).await;
+    record_for(&robot, 5 * SECOND).await;
+    set_long_queue(&cluster);
+    record_for(&robot, 5 * SECOND).await;
+    cluster.lock_store().answer = crate::fake_cluster::Answer::Nothing;
+    let count_work = || {
+        let attempt_count = cluster.network.0.lock().attempt_count;
+        [robot.get_status().hedge_count as usize, attempt_count, cluster.lock_store().time_request_count]
+    };
+    let before = count_work();
+    record_for(&robot, 70 * SECOND).await;
+    let [hedge_count, attempt_count, time_request_count] = std::array::from_fn(|it| count_work()[it] - before[it]);
+    assert_eq!((hedge_count, attempt_count), (0, 0));
+    assert!((5..15).contains(&time_request_count), "time_request_count={time_request_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn completes_one_handshake_with_a_slow_cluster_and_defers_its_backlog() {
+    let cluster = FakeCluster::start().await;
+    set_long_queue(&cluster);
+    cluster.network.0.lock().extra_one_way_delay = SECOND;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let robot = machine.open_with_backlog(10 * SECOND).start(std::sync::Arc::new(()));
+    record_for(&robot, 20 * SECOND).await;
+    assert_eq!(cluster.lock_store().lanes, [Lane::Live]);
+    assert!(!list_segment_lengths(&cluster, Lane::Live).is_empty());
+    record_for(&robot, 180 * SECOND).await;
+    assert!(!list_segment_lengths(&cluster, Lane::Backlog).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_an_urgent_event_to_another_node_when_the_throttling_one_pauses() {
+    let cluster = FakeCluster::start().await;
+    set_long_queue(&cluster);
+    let machine = TestRobot::enroll(&cluster, 1);
+    let robot = machine.start();
+    record_for(&robot, 11 * SECOND).await;
+    cluster.set_node_state(robot.get_status().node.unwrap(), HostState::Paused);
+    let urgent = robot.record(&Event { urgent: true, ..create_event(b"impact") }).unwrap();
+    record_for(&robot, 6 * SECOND).await;
+    assert!(cluster.lock_store().entries.contains_key(&(machine.chain, urgent.sequence)));
+}

@@ -8,18 +8,22 @@ use std::time::Duration;
 
 use cbb_format::{NodeId, PublicKey};
 use cbb_platform::{BoxedStream, ConnectionTable, Listener};
+use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::io::AsyncReadExt;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
 use super::{
     CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RobotConnection, Shared,
     TrafficClass,
 };
-use crate::tls::Acceptor;
+use crate::tls::{Acceptor, HelloRecord};
 use crate::{FrameReader, FrameWriter, robot};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a robot's handshake waits for its turn. The robot gives up 3 s later.
+const HANDSHAKE_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection beyond this many unfinished handshakes closes one of them.
 const MAX_CONCURRENT_HANDSHAKES: usize = 8192;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -35,10 +39,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dyn Listener>) {
     let acceptor = shared.keys.create_acceptor(&[PROTOCOL, robot::PROTOCOL]);
     let handshakes = ConnectionTable::default();
+    let turns = Arc::new(Semaphore::new(shared.platform.executor.get_parallelism()));
     loop {
         match listener.accept().await {
             Ok((stream, remote_address)) => {
-                let (task_shared, acceptor) = (shared.clone(), acceptor.clone());
+                let (task_shared, acceptor, turns) = (shared.clone(), acceptor.clone(), turns.clone());
                 let host = remote_address.rsplit_once(':').map_or("", |(host, _)| host);
                 let Ok(handshake) = handshakes.add_connection(host, MAX_CONCURRENT_HANDSHAKES, usize::MAX) else {
                     continue;
@@ -46,7 +51,7 @@ pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
                 shared.tasks.spawn(async move {
                     let result = tokio::select! {
                         biased;
-                        result = route_connection(task_shared, &acceptor, stream, &remote_address) => result,
+                        result = route_connection(task_shared, &acceptor, &turns, stream, &remote_address) => result,
                         () = handshake.wait_for_eviction() => Err(io::Error::other("too many handshakes are unfinished")),
                     };
                     if let Err(error) = result {
@@ -66,13 +71,36 @@ pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
     }
 }
 
+/// Waits for the turn of a robot's handshake, and fails if the robot has left by then.
+///
+/// A node that starts all handshakes at once delays Raft, and finishes each after its robot has given up.
+async fn acquire_handshake_turn<'a>(turns: &'a Semaphore, stream: &mut BoxedStream) -> io::Result<SemaphorePermit<'a>> {
+    let turn = tokio::time::timeout(HANDSHAKE_QUEUE_TIMEOUT, turns.acquire()).await?.map_err(io::Error::other)?;
+    // A client sends nothing more before the server's answer.
+    match stream.read(&mut [0]).now_or_never() {
+        Some(_) => Err(io::ErrorKind::ConnectionAborted.into()),
+        None => Ok(turn),
+    }
+}
+
 async fn route_connection(
     shared: Arc<Shared>,
     acceptor: &Acceptor,
-    stream: BoxedStream,
+    turns: &Semaphore,
+    mut stream: BoxedStream,
     remote_address: &str,
 ) -> io::Result<()> {
-    let (stream, protocol, public_key) = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    let handshake = async {
+        let hello = HelloRecord::read(&mut stream).await?;
+        if !hello.offers_protocol(robot::PROTOCOL) {
+            return acceptor.accept(stream, hello).await;
+        }
+        let turn = acquire_handshake_turn(turns, &mut stream).await?;
+        // The turn covers the first flight, and ends once the runtime has run its other tasks.
+        let release_turn = tokio::task::yield_now().map(|()| drop(turn));
+        tokio::join!(biased; acceptor.accept(stream, hello), release_turn).0
+    };
+    let (stream, protocol, public_key) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     if protocol == robot::PROTOCOL {
         let handler = shared
             .robot_handler

@@ -13,13 +13,14 @@ use super::record::{HEADER_BYTES, create_protocol_error, parse_record_length};
 const MAX_HANDSHAKE_BYTES: usize = 8 << 10;
 
 /// Completes the handshake of `connection`, whose `process_tls_records` is `process_records`. It
-/// reads one record at a time, so everything after the handshake stays in `socket`.
+/// reads one record at a time after those in `input`, so everything after the handshake stays in `socket`.
 pub(super) async fn run_handshake<Connection: Deref<Target = UnbufferedConnectionCommon<Data>>, Data>(
     socket: &mut BoxedStream,
     connection: &mut Connection,
+    mut input: Vec<u8>,
     process_records: impl for<'c, 'i> Fn(&'c mut Connection, &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Data>,
 ) -> io::Result<()> {
-    let (mut input, mut output) = (Vec::new(), Vec::new());
+    let mut output = Vec::new();
     loop {
         let mut failure = None;
         let is_complete = loop {
@@ -57,14 +58,19 @@ pub(super) async fn run_handshake<Connection: Deref<Target = UnbufferedConnectio
         if is_complete {
             return Ok(());
         }
-        let mut header = [0; HEADER_BYTES];
-        socket.read_exact(&mut header).await?;
-        let (start, end) = (input.len() + HEADER_BYTES, input.len() + parse_record_length(&header)?);
-        if end > MAX_HANDSHAKE_BYTES {
-            return Err(create_protocol_error(rustls::Error::PeerSentOversizedRecord));
-        }
-        input.extend_from_slice(&header);
-        input.resize(end, 0);
-        socket.read_exact(&mut input[start..]).await?;
+        read_record(socket, &mut input).await?;
     }
+}
+
+/// Appends the next record of `socket` to `input`.
+pub(super) async fn read_record(socket: &mut BoxedStream, input: &mut Vec<u8>) -> io::Result<()> {
+    let mut header = [0; HEADER_BYTES];
+    socket.read_exact(&mut header).await?;
+    let (start, end) = (input.len() + HEADER_BYTES, input.len() + parse_record_length(&header)?);
+    if end > MAX_HANDSHAKE_BYTES {
+        return Err(create_protocol_error(rustls::Error::PeerSentOversizedRecord));
+    }
+    input.extend_from_slice(&header);
+    input.resize(end, 0);
+    socket.read_exact(&mut input[start..]).await.map(drop)
 }

@@ -24,7 +24,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
 };
 
-use self::handshake::run_handshake;
+use self::handshake::{read_record, run_handshake};
 pub use self::stream::TlsStream;
 
 /// The DER that precedes an Ed25519 seed in a PKCS#8 document (RFC 8410).
@@ -155,7 +155,8 @@ impl TlsIdentity {
         let name = pinned_keys.first().map(format_server_name).unwrap_or_default();
         let name = ServerName::try_from(name).map_err(|_| io::Error::other("no key of the node is pinned"))?;
         let mut connection = UnbufferedClientConnection::new(Arc::new(config), name).map_err(io::Error::other)?;
-        let handshake = run_handshake(&mut socket, &mut connection, |client, input| client.process_tls_records(input));
+        let handshake =
+            run_handshake(&mut socket, &mut connection, Vec::new(), |client, input| client.process_tls_records(input));
         handshake.await.map_err(|error| explain_version_refusal(error, protocol))?;
         Ok(TlsStream::new(socket, connection.dangerous_into_kernel_connection().map_err(io::Error::other)?))
     }
@@ -245,15 +246,36 @@ fn explain_version_refusal(error: io::Error, protocol: &[u8]) -> io::Error {
     }
 }
 
+/// The first record of a client. Reading it costs no cryptography.
+pub(crate) struct HelloRecord(Vec<u8>);
+
+impl HelloRecord {
+    pub async fn read(socket: &mut BoxedStream) -> io::Result<Self> {
+        let mut record = Vec::new();
+        read_record(socket, &mut record).await.map(|()| Self(record))
+    }
+
+    /// Returns whether this is a whole `ClientHello` that offers `protocol`.
+    pub fn offers_protocol(&self, protocol: &[u8]) -> bool {
+        let mut parser = rustls::server::Acceptor::default();
+        let hello = parser.read_tls(&mut &self.0[..]).ok().and_then(|_| parser.accept().ok().flatten());
+        hello.is_some_and(|hello| hello.client_hello().alpn().into_iter().flatten().any(|offered| offered == protocol))
+    }
+}
+
 /// The server side of the handshake.
 #[derive(Clone)]
 pub(crate) struct Acceptor(Arc<ServerConfig>);
 
 impl Acceptor {
     /// Returns the connection, the negotiated protocol and the key that the client proved to hold.
-    pub async fn accept(&self, mut socket: BoxedStream) -> io::Result<(TlsStream, Vec<u8>, PublicKey)> {
+    pub async fn accept(
+        &self,
+        mut socket: BoxedStream,
+        hello: HelloRecord,
+    ) -> io::Result<(TlsStream, Vec<u8>, PublicKey)> {
         let mut connection = UnbufferedServerConnection::new(self.0.clone()).map_err(io::Error::other)?;
-        run_handshake(&mut socket, &mut connection, |server, input| server.process_tls_records(input)).await?;
+        run_handshake(&mut socket, &mut connection, hello.0, |server, input| server.process_tls_records(input)).await?;
         let protocol = connection.alpn_protocol().unwrap_or_default().to_vec();
         let key = connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented);
         let public_key = key.and_then(parse_public_key).map_err(io::Error::other)?;

@@ -1,5 +1,6 @@
 //! The mesh and the robot protocol, over loopback sockets.
 
+use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +9,8 @@ use cbb_platform::Platform;
 use cbb_protocol::robot::{self, Lane, RobotMessage};
 use cbb_protocol::{FrameReader, Mesh, Peer, Rpc, RpcError, TlsIdentity, TrafficClass};
 use serde::{Deserialize, Serialize};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -69,6 +72,28 @@ async fn identifies_robot_by_its_tls_key() {
     assert_eq!(connection.public_key, key.get_public_key());
     let frame = robot::split_connection(connection.stream).0.read_frame().await.unwrap();
     assert_eq!(frame.decode::<RobotMessage>().unwrap(), RobotMessage::Hello { fleet: FleetId::ZERO, lane: Lane::Live });
+}
+
+#[tokio::test]
+async fn starts_no_handshake_with_a_robot_that_has_left() {
+    let (_mesh, peer) = start_node(1).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relay = Peer { address: listener.local_addr().unwrap().to_string(), ..peer.clone() };
+    let (platform, identity, mut hello) =
+        (Platform::system(), TlsIdentity::new(&SigningKey::from_seed([9; 32])), Vec::with_capacity(4096));
+    let read_hello = async { listener.accept().await.unwrap().0.read_buf(&mut hello).await };
+    let (result, _) = tokio::join!(robot::connect(&platform, &identity, &relay, FleetId::ZERO, Lane::Live), read_hello);
+    assert!(result.is_err());
+    for has_left in [false, true] {
+        // These calls block, so the node sees their effects together.
+        let mut socket = std::net::TcpStream::connect(&peer.address).unwrap();
+        socket.write_all(&hello).unwrap();
+        if has_left {
+            socket.shutdown(std::net::Shutdown::Write).unwrap();
+        }
+        socket.set_nonblocking(true).unwrap();
+        assert_eq!(TcpStream::from_std(socket).unwrap().read_u8().await.is_err(), has_left);
+    }
 }
 
 #[tokio::test]
