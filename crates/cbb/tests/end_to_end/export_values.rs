@@ -2,10 +2,12 @@
 
 use cbb_format::{ChannelSchema, SchemaDefinition};
 use parquet::record::RowAccessor;
+use serde_json::json;
 
 use crate::harness::TestCluster;
 use crate::ingest::raw_robot::{RawRobot, upload_ranges};
 use crate::investigation::{record_event, start_with_robots};
+use crate::robot_session::{RunningAgent, run_agent};
 
 const ALL_TIME: &str = "--site plant --from 2020-01-01T00:00:00Z --to 2100-01-01T00:00:00Z";
 
@@ -21,7 +23,11 @@ fn record_status(robot: &mut RawRobot, definition: &str) {
 
 /// Returns the topic, the type name, the definition and the payload of each exported message.
 async fn export_messages(cluster: &TestCluster, options: &str) -> Vec<[String; 4]> {
-    cluster.run(&format!("query {ALL_TIME} {options} --format mcap --output events.mcap")).await.assert_success();
+    export_selection(cluster, &format!("{ALL_TIME} {options}")).await
+}
+
+async fn export_selection(cluster: &TestCluster, selection: &str) -> Vec<[String; 4]> {
+    cluster.run(&format!("query {selection} --format mcap --output events.mcap")).await.assert_success();
     let file = std::fs::read(cluster.get_path("events.mcap")).unwrap();
     let describe = |message: mcap::Message<'_>| {
         let schema = message.channel.schema.as_ref().unwrap();
@@ -62,6 +68,37 @@ async fn cited_event_gets_no_replaced_definition() {
 }
 
 #[tokio::test]
+async fn definition_does_not_apply_across_a_hole_before_the_window() {
+    let cluster = start_with_robots("", &["damaged", "intact"]).await;
+    let record_schema = |definition: &'static str| {
+        let schema =
+            Some(SchemaDefinition { name: "a/msg/B".into(), encoding: "ros2msg".into(), data: definition.into() });
+        let channel = ChannelSchema { message_encoding: "cdr".into(), schema, ..ChannelSchema::default() };
+        json!({"type": "cbb.schema:/status", "retained": true, "payload": String::from_utf8(channel.encode()).unwrap()})
+    };
+    let mut lines = vec![record_schema("float64 speed"), record_schema("float64 distance")];
+    lines.extend(vec![json!({"type": "drive"}); 3]);
+    for robot in ["damaged", "intact"] {
+        for (index, line) in lines.iter().enumerate() {
+            if (robot, index) == ("damaged", 3) {
+                std::fs::remove_file(cluster.get_path("damaged/spool/000000000002.journal")).unwrap();
+            }
+            run_agent(&cluster, robot, if index < 3 { "--offline" } else { "" }, &line.to_string())
+                .await
+                .assert_success();
+        }
+        let mut agent = RunningAgent::start(&cluster, robot, "");
+        agent.save_event(json!({"type": "drive"})).await;
+        let selection = format!("--site plant --from {} --to 2100-01-01T00:00:00Z", jiff::Timestamp::now());
+        agent.save_event(json!({"type": "/status", "payload": "message"})).await;
+        agent.finish().await;
+        let messages = export_selection(&cluster, &format!("{selection} --robot {robot}")).await;
+        let [_, _, definition, _] = messages.iter().find(|message| message[0] == "/status").unwrap();
+        assert_eq!(definition.starts_with("float64"), robot == "intact", "{robot}: {definition}");
+    }
+}
+
+#[tokio::test]
 async fn suffix_takes_no_name_of_a_recorded_topic() {
     let cluster = TestCluster::start().await;
     let mut robot = RawRobot::enroll(&cluster, "cart").await;
@@ -89,8 +126,7 @@ async fn unbounded_time_is_not_the_missing_value_of_pandas() {
 #[tokio::test]
 async fn trace_names_the_observed_vehicle() {
     let cluster = start_with_robots("", &["bridge"]).await;
-    record_event(&cluster, "bridge", serde_json::json!({"type": "stop", "observed": true, "subjects": ["acme/7"]}))
-        .await;
+    record_event(&cluster, "bridge", json!({"type": "stop", "observed": true, "subjects": ["acme/7"]})).await;
     let trace = cluster.run(&format!("query {ALL_TIME} --format perfetto")).await.parse_json();
     let stop = trace["traceEvents"].as_array().unwrap().iter().find(|event| event["name"] == "stop").unwrap();
     assert_eq!(stop["args"]["subjects"][0], "acme/7");

@@ -8,6 +8,7 @@ mod mcap_file;
 mod parquet_file;
 mod perfetto_file;
 mod ros1_message;
+mod ros2_idl;
 mod ros2_profile;
 mod ros2_types;
 mod schema_index;

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use cbb_format::SchemaDefinition;
 
+use crate::ros2_idl::{find_structure, list_fields};
+
 pub(crate) const MAX_TYPE_DEPTH: usize = 32;
 const SEPARATOR: &str = "================================================================================";
 const PRIMITIVE_TYPES: &str =
@@ -25,7 +27,7 @@ type Sections<'a> = HashMap<String, Vec<Member<'a>>>;
 /// The types of one file.
 #[derive(Default)]
 pub(crate) struct TypeRegistry {
-    /// By type name: its fields, or its IDL text.
+    /// By type name: its fields, as in a `ros2msg` definition.
     layouts: HashMap<String, Vec<u8>>,
 }
 
@@ -52,18 +54,18 @@ impl TypeRegistry {
         Some(SchemaDefinition { name, encoding: schema.encoding, data: definition.into() })
     }
 
-    /// Fails unless each file of `schema` defines the structure that it is named after, and no type has other text.
+    /// Fails unless each file of `schema` defines the structure that it is named after, and no type has other fields.
     fn register_idl(&mut self, schema: &SchemaDefinition) -> Option<()> {
         let mut files = HashMap::new();
         for file in str::from_utf8(&schema.data).ok()?.split(SEPARATOR).filter(|file| !file.trim().is_empty()) {
             let (name, text) = file.strip_prefix("\nIDL: ")?.split_once('\n')?;
-            let (name, text) = (shorten_name(name)?, text.trim());
-            let words = Vec::from_iter(text.split(|it| !is_identifier_character(it)).filter(|word| !word.is_empty()));
-            let has_structure = words.windows(2).any(|pair| pair == ["struct", name.rsplit('/').next().unwrap_or("")]);
-            if !has_structure || self.layouts.get(&name).is_some_and(|known| known != text.as_bytes()) {
+            let name = shorten_name(name)?;
+            let body = find_structure(text, name.rsplit('/').next()?)?;
+            let layout = String::from_iter(list_fields(&body)?.iter().map(|(kind, name)| format!("{kind} {name}\n")));
+            if self.layouts.get(&name).is_some_and(|known| known != layout.as_bytes()) {
                 return None;
             }
-            files.insert(name, text.as_bytes().to_vec());
+            files.insert(name, layout.into_bytes());
         }
         files.contains_key(&shorten_name(&schema.name)?).then(|| self.layouts.extend(files))
     }
@@ -173,8 +175,16 @@ mod tests {
         let nest = |name, member| format_file(name, "a::msg::Inner c") + &format_file("Inner", member);
         let mut registry = TypeRegistry::default();
         register_text(&mut registry, "int8 c").unwrap();
+        let data = "float64[9] a\nstring<=4[] b\nB[<=2] c".into();
+        registry
+            .register_schema(SchemaDefinition { name: "a/msg/F".into(), encoding: "ros2msg".into(), data })
+            .unwrap();
+        let annotated_members = r#"@verbatim (text="a \" ); }") double__9 a; // ;
+            @key sequence<string<4>> b; /* } */ sequence<a::msg::B, 2> c"#;
         for (name, text, is_accepted) in [
             ("B", format_file("B", "short c"), false),
+            ("B", format_file("B", "int8 c"), true),
+            ("F", format_file("F", annotated_members), true),
             ("C", nest("C", "short d"), true),
             ("D", nest("D", "long d"), false),
             ("D", nest("D", "short d"), true),

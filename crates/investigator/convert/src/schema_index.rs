@@ -53,6 +53,9 @@ impl SchemaIndex {
             && event.interval().overlaps(answer.get_header().selection.window())
             && summary.selected.binary_search_by(|robot| robot.as_str().cmp(event.robot())).is_ok();
         let mut entries = versions.filter(|_| has_context).map(|id| answer.get_event_by_id(id));
-        entries.rfind(|it| it.sequence() < event.sequence()).filter(|it| !it.is_forked()).map(|it| it.id())
+        entries
+            .rfind(|it| it.sequence() < event.sequence())
+            .filter(|it| !it.is_forked() && !it.is_before_hole())
+            .map(|it| it.id())
     }
 }

@@ -172,6 +172,12 @@ impl<'a> Event<'a> {
         self.branch.class == StreamClass::Unsealed
     }
 
+    /// Whether the recorder states that entries are missing between this retained entry and the window.
+    pub fn is_before_hole(&self) -> bool {
+        let key = (cbb_format::FindingKind::RetainedUnconfirmed, Some(self.chain()));
+        self.robot.findings.iter().any(|it| (it.kind, it.chain) == key && it.sequence > Some(self.sequence()))
+    }
+
     /// Whether the entry's chain has forked at or before it, so that another history conflicts with it.
     pub fn is_forked(&self) -> bool {
         let DecodedRobot { record, branches, .. } = self.robot;

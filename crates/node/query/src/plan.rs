@@ -39,8 +39,8 @@ pub(crate) struct Omissions {
     undated: Vec<DefectRecord>,
     /// For each chain, the entry up to which retained entries are not read.
     last_retained: BTreeMap<ChainId, u64>,
-    /// As [`StreamViews::find_last_discontinuity`], for each chain.
-    discontinuities: BTreeMap<ChainId, u64>,
+    /// For each chain, [`StreamViews::find_last_hole`] or 0, and [`StreamViews::find_last_discontinuity`].
+    discontinuities: BTreeMap<ChainId, (u64, u64)>,
     /// The entries that the archive did not serve, and whether each range has retained ones.
     unreadable: Vec<(DefectRecord, bool)>,
 }
@@ -66,7 +66,7 @@ impl Omissions {
             }
         }
         // The holes of another class are sealed entries.
-        let discontinuity = views.find_last_discontinuity();
+        let discontinuity = views.find_last_discontinuity().map(|last| (views.find_last_hole().unwrap_or(0), last));
         self.discontinuities.extend(discontinuity.filter(|_| class == StreamClass::Sealed).map(|it| (chain, it)));
         let undated: SequenceSet = views.iter_searches().flat_map(|view| view.undated.get_ranges()).copied().collect();
         self.undated.extend(undated.get_ranges().iter().map(|range| DefectRecord {
@@ -112,9 +112,9 @@ impl Omissions {
             );
             add_finding(FindingKind::RetainedLimit, chain, first, last, detail);
         }
-        for (&chain, &sequence) in &self.discontinuities {
+        for (&chain, &(hole, sequence)) in &self.discontinuities {
             let detail = format!("retained entries before sequence={sequence} may have been replaced");
-            add_finding(FindingKind::RetainedUnconfirmed, chain, 0, sequence, detail);
+            add_finding(FindingKind::RetainedUnconfirmed, chain, hole, sequence, detail);
         }
     }
 

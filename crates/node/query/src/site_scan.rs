@@ -130,7 +130,9 @@ impl Session {
 
 impl SiteScan<'_> {
     async fn run_group(&self, group: &Group<'_>) -> Result<(), QueryError> {
-        futures::try_join!(self.scan_group(group), self.assess_coverage(group)).map(drop)
+        // Entries that arrive between the two steps must not count as covered without being scanned.
+        self.assess_coverage(group).await?;
+        self.scan_group(group).await
     }
 
     async fn scan_group(&self, group: &Group<'_>) -> Result<(), QueryError> {

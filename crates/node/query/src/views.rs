@@ -152,12 +152,16 @@ impl StreamViews {
 
     /// Returns the start of the last overflow, or hole that no replica fills, between a retained entry and the window.
     pub(crate) fn find_last_discontinuity(&self) -> Option<u64> {
+        self.iter_searches().filter_map(|search| search.last_overflow).chain(self.find_last_hole()).max()
+    }
+
+    /// Like [`Self::find_last_discontinuity`], for holes alone.
+    pub(crate) fn find_last_hole(&self) -> Option<u64> {
         let spans: SequenceSet = self.iter_searches().filter_map(|search| search.retained_span).collect();
         let (first, last) = spans.get_ranges().first().zip(spans.get_ranges().last())?;
         let span = SequenceSet::from_iter([SequenceRange::new(first.first, last.last)]);
         let holes = self.iter_lookups().fold(span, |holes, lookup| holes.subtract(&get_held_sequences(lookup)));
-        let overflows = self.iter_searches().filter_map(|search| search.last_overflow);
-        overflows.chain(holes.get_ranges().last().map(|hole| hole.first)).max()
+        holes.get_ranges().last().map(|hole| hole.first)
     }
 
     /// Returns the reads of the tombstones, each from the replicas whose searches found it.

@@ -23,12 +23,12 @@ pub struct AnswerCheck<'a> {
 /// The position in the answer of each event of the truth.
 type Positions = [Option<usize>];
 
-fn describe_event(event: &TrueEvent) -> String {
+pub fn describe_event(event: &TrueEvent) -> String {
     format!("{}:{} at {}", format_robot_name(event.robot), event.token.sequence, event.time)
 }
 
 /// Returns whether a filter of `names`, which may be empty, accepts `name`.
-fn accepts_name(names: &[String], name: &str) -> bool {
+pub fn accepts_name(names: &[String], name: &str) -> bool {
     names.is_empty() || names.iter().any(|accepted| accepted == name)
 }
 

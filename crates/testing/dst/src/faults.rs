@@ -48,6 +48,10 @@ pub enum Fault {
     /// The robot boots from an earlier copy of its flash, and so forks its chain.
     RobotOldImage,
     InvestigatorCutOff,
+    /// Each disk operation takes up to 20 s.
+    HungDisk,
+    /// No file can be opened, and none is damaged.
+    OpenErrors,
 }
 
 use Fault::*;
@@ -78,6 +82,10 @@ const FAULTS: [(Fault, &str); 24] = [
     (RobotOldImage, "old robot images"),
     (InvestigatorCutOff, "investigator cuts"),
 ];
+
+const EXTENDED_FAULTS: [(Fault, &str); 2] = [(HungDisk, "hung disks"), (OpenErrors, "open errors")];
+const HUNG_DISK_DELAY_MS: u64 = 20_000;
+const EIO: i32 = 5;
 
 /// The machines that faults act on.
 pub struct World {
@@ -110,10 +118,14 @@ pub struct FaultInjector {
 }
 
 impl FaultInjector {
-    pub fn new(world: &World, mut random: StdRng) -> Self {
+    pub fn new(world: &World, is_extended: bool, mut random: StdRng) -> Self {
         let share = *[0.2, 0.4, 0.9].choose(&mut random).expect("the list is not empty");
         Self {
-            enabled: FAULTS.into_iter().filter(|_| random.random_bool(share)).collect(),
+            enabled: FAULTS
+                .into_iter()
+                .chain(EXTENDED_FAULTS.into_iter().filter(|_| is_extended))
+                .filter(|_| random.random_bool(share))
+                .collect(),
             active: Vec::new(),
             old_disks: world.servers.iter().map(|server| server.machine.disk.copy_after_power_loss(0)).collect(),
             old_images: world.robots.iter().map(|robot| robot.machine.disk.copy_after_power_loss(0)).collect(),
@@ -153,7 +165,7 @@ impl FaultInjector {
             Self::set_conditions(world, &active, false);
             let server = &mut world.servers[active.server];
             match active.fault {
-                PowerLossDuringWrite | FailedSync => {
+                PowerLossDuringWrite | FailedSync | OpenErrors => {
                     server.crash();
                     server.start();
                 }
@@ -186,6 +198,11 @@ impl FaultInjector {
             }
             InvestigatorCutOff => fabric.set_blocked(active.server, world.investigator_host, is_active),
             SlowDisk => machine.executor.max_disk_delay_ms.store(disk_delay_ms, Ordering::Relaxed),
+            HungDisk => {
+                let delay_ms = if is_active { HUNG_DISK_DELAY_MS } else { NORMAL_DISK_DELAY_MS };
+                machine.executor.max_disk_delay_ms.store(delay_ms, Ordering::Relaxed);
+            }
+            OpenErrors => machine.disk.lock_faults().open_error = is_active.then_some(EIO),
             FullDisk => machine.disk.lock_faults().capacity_bytes = is_active.then_some(0),
             RobotOffline => fabric.set_silent(robot_machine.host, is_active),
             RobotLosesAcknowledgements => fabric.set_blocked(active.server, robot_machine.host, is_active),

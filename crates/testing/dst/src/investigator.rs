@@ -32,6 +32,10 @@ pub enum Route {
     QueryFromNode,
 }
 
+impl Route {
+    pub const ALL: [Self; 4] = [Self::QueryFromNode, Self::QueryInParts, Self::ExportFromNode, Self::ExportInParts];
+}
+
 /// A defect of the read path, which a test injects into the answers.
 #[derive(Clone, Copy, Debug)]
 pub enum Defect {
@@ -47,15 +51,17 @@ pub enum Defect {
     DamagedBundle,
     /// Breaks P6: the verifier does not see a change.
     UncheckedChange,
+    /// Each search and count has half of its matches.
+    ShortSearch,
 }
 
 #[derive(Debug)]
 pub struct Question {
-    route: Route,
+    pub route: Route,
     pub window: RangeInclusive<i64>,
     pub request: ExportRequest,
     /// Chooses the first node, and the byte of a bundle to change.
-    nonce: usize,
+    pub nonce: usize,
 }
 
 impl Question {
@@ -87,7 +93,7 @@ impl Question {
     }
 }
 
-enum Reply {
+pub enum Reply {
     Bundle(Bytes),
     JsonLines(Bytes),
     Evaluated(Box<cbb_evidence::Answer>),
@@ -104,7 +110,7 @@ pub struct Investigator {
 }
 
 impl Investigator {
-    async fn fetch_reply(&self, question: &Question) -> Result<Reply, ApiError> {
+    pub async fn fetch_reply(&self, question: &Question) -> Result<Reply, ApiError> {
         let (client, request) = (&self.client.with_preferred_endpoint(question.nonce), &question.request);
         let (selection, format) = (request.selection.clone(), QueryFormat::Jsonl);
         Ok(match question.route {
@@ -143,7 +149,7 @@ impl Investigator {
         Listing::from_answer(&verified.answer)
     }
 
-    fn read_reply(&self, reply: Reply, nonce: usize) -> Result<Listing, ReadError> {
+    pub fn read_reply(&self, reply: Reply, nonce: usize) -> Result<Listing, ReadError> {
         let mut listing = match reply {
             Reply::Bundle(bundle) => self.read_bundle(bundle.into(), nonce),
             Reply::JsonLines(body) => Listing::from_json_lines(&body),
@@ -208,7 +214,7 @@ impl Investigator {
 }
 
 /// Returns whether a correct cluster can fail a valid question with `error`.
-fn is_caused_by_faults(error: &ApiError) -> bool {
+pub fn is_caused_by_faults(error: &ApiError) -> bool {
     matches!(error, ApiError::Unreachable { .. } | ApiError::Interrupted { .. })
         || matches!(error.get_code(), Some(ErrorCode::Unavailable))
 }

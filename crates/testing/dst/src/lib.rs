@@ -9,6 +9,7 @@ mod checks;
 mod cluster;
 mod faults;
 mod fleet;
+mod follow_ups;
 mod http;
 mod investigator;
 mod listing;
@@ -19,4 +20,4 @@ mod site;
 mod truth;
 
 pub use investigator::Defect;
-pub use run::{Outcome, run_seed, run_seed_with_defect};
+pub use run::{Outcome, Variant, run_seed, run_variant};

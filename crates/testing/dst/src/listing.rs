@@ -10,14 +10,16 @@ use serde::{Deserialize, Deserializer};
 
 pub type ReadError = Box<dyn Error>;
 
+#[derive(Debug, PartialEq)]
 pub struct ListedEvent {
     pub hash: Hash,
+    pub is_context: bool,
     pub earliest: i64,
     pub latest: i64,
     pub payload: Option<Vec<u8>>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, PartialEq, Deserialize)]
 pub struct MissingSpan {
     pub robot: String,
     pub reason: Reason,
@@ -28,7 +30,7 @@ pub struct MissingSpan {
 }
 
 /// The fields of the JSON summary that the checks use.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, PartialEq, Deserialize)]
 pub struct Summary {
     #[serde(deserialize_with = "deserialize_time")]
     pub from: i64,
@@ -56,12 +58,25 @@ fn deserialize_time<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D
 }
 
 impl Listing {
+    /// Describes the first difference in the coverage, or in the events, their order and their intervals.
+    pub fn find_difference(&self, other: &Self) -> Option<String> {
+        if self.summary != other.summary {
+            return Some(format!("have {:?} and {:?}", self.summary, other.summary));
+        }
+        let counts = [self, other].map(|listing| listing.events.len());
+        let index = (0..counts[0].max(counts[1])).find(|index| self.events.get(*index) != other.events.get(*index))?;
+        let events =
+            [self, other].map(|it| it.events.get(index).map(|it| (it.hash, it.is_context, it.earliest, it.latest)));
+        Some(format!("have {counts:?} events, and {events:?} at index={index}"))
+    }
+
     pub fn from_answer(answer: &Answer) -> Result<Self, ReadError> {
         let (mut events, mut payloads) = (Vec::new(), answer.payload_reader());
         for event in answer.events().filter(|event| !cbb_format::system::is_system_type(event.event_type())) {
             let (interval, payload) = (event.interval(), payloads.read(&event)?.map(<[u8]>::to_vec));
             events.push(ListedEvent {
                 hash: event.hash(),
+                is_context: event.is_context(),
                 earliest: interval.earliest,
                 latest: interval.latest,
                 payload,
@@ -83,6 +98,7 @@ impl Listing {
             if !cbb_format::system::is_system_type(&row.event_type) {
                 events.push(ListedEvent {
                     hash: row.hash.parse()?,
+                    is_context: row.context,
                     earliest: parse_time(&row.earliest)?,
                     latest: parse_time(&row.latest)?,
                     payload: row.payload_base64.map(|text| BASE64_STANDARD.decode(text)).transpose()?,

@@ -22,6 +22,9 @@ struct Arguments {
     /// Starts no further seed after this many have failed.
     #[arg(long, default_value_t = u64::MAX)]
     max_failures: u64,
+    /// Adds searches, counts and explanations during the faults, hung disks and read errors, and a final comparison of all routes.
+    #[arg(long)]
+    extended: bool,
 }
 
 fn main() -> ExitCode {
@@ -37,12 +40,13 @@ fn main() -> ExitCode {
         .init();
     let (started_count, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
     let totals = Mutex::new(BTreeMap::<&str, u64>::new());
+    let variant = cbb_dst::Variant { is_extended: arguments.extended, defect: None };
     let run_seeds = || {
         while failure_count.load(Ordering::Relaxed) < arguments.max_failures
             && let Some(index) =
                 Some(started_count.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < arguments.count)
         {
-            let outcome = cbb_dst::run_seed(arguments.seed + index);
+            let outcome = cbb_dst::run_variant(arguments.seed + index, variant);
             if let Some(description) = outcome.describe_failure() {
                 failure_count.fetch_add(1, Ordering::Relaxed);
                 println!("{description}");

@@ -38,10 +38,23 @@ const BURST_NS: i64 = 2 * NANOSECONDS_PER_SECOND;
 const BURST_EVENTS_PER_STEP: usize = 180;
 const MAX_REPORTED_VIOLATIONS: usize = 3;
 
+/// The number of questions that go through every route after the recovery.
+const COMPARISON_COUNT: usize = 6;
+
+/// What a run does beyond its seed's plain schedule.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Variant {
+    /// Adds searches, counts and explanations during the faults, hung disks and read errors, and a final comparison of all routes.
+    pub is_extended: bool,
+    /// Is in every answer, to show that the checks find it.
+    pub defect: Option<Defect>,
+}
+
 /// The result of one seed.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Outcome {
     pub seed: u64,
+    pub is_extended: bool,
     pub violations: Vec<String>,
     /// How many events, answers and faults of each kind the run had.
     pub counts: BTreeMap<&'static str, u64>,
@@ -53,7 +66,8 @@ impl Outcome {
     /// Returns the violations and the command that replays them, if there are any.
     pub fn describe_failure(&self) -> Option<String> {
         let (seed, violations) = (self.seed, &self.violations[..self.violations.len().min(MAX_REPORTED_VIOLATIONS)]);
-        let command = format!("RUST_LOG=info cargo run --profile fast -p cbb-dst -- --seed {seed}");
+        let option = if self.is_extended { " --extended" } else { "" };
+        let command = format!("RUST_LOG=info cargo run --profile fast -p cbb-dst -- --seed {seed}{option}");
         (!violations.is_empty())
             .then(|| format!("seed {seed} failed: {}\n  replay: {command}", violations.join("\n  and: ")))
     }
@@ -61,11 +75,11 @@ impl Outcome {
 
 /// Runs the simulation of `seed`. It has its own thread, so no thread-local state carries over.
 pub fn run_seed(seed: u64) -> Outcome {
-    run_seed_with_defect(seed, None)
+    run_variant(seed, Variant::default())
 }
 
-/// Like [`run_seed`], with `defect` in every answer, to show that the checks find it.
-pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Outcome {
+/// Like [`run_seed`], with `variant`.
+pub fn run_variant(seed: u64, variant: Variant) -> Outcome {
     let truth = SharedTruth::default();
     let thread_truth = truth.clone();
     let simulate = move || {
@@ -77,7 +91,7 @@ pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Outcome {
             .rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()))
             .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
         let runtime = builder.build().expect("a runtime without I/O needs no resources");
-        LocalSet::new().block_on(&runtime, async { Simulation::start(seed, thread_truth, defect).await.run().await });
+        LocalSet::new().block_on(&runtime, async { Simulation::start(seed, thread_truth, variant).await.run().await });
     };
     let has_panicked = std::thread::Builder::new()
         .name(format!("seed {seed}"))
@@ -88,17 +102,24 @@ pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Outcome {
         .is_err();
     let truth = std::mem::take(&mut *truth.lock());
     let violations = has_panicked.then(|| "a task panicked".to_owned()).into_iter().chain(truth.violations).collect();
-    Outcome { seed, violations, counts: truth.counts, trace_digest: truth.trace.finish() }
+    Outcome {
+        seed,
+        is_extended: variant.is_extended,
+        violations,
+        counts: truth.counts,
+        trace_digest: truth.trace.finish(),
+    }
 }
 
 struct Simulation {
     world: World,
     investigator: Investigator,
+    is_extended: bool,
     random: StdRng,
 }
 
 impl Simulation {
-    async fn start(seed: u64, truth: SharedTruth, defect: Option<Defect>) -> Self {
+    async fn start(seed: u64, truth: SharedTruth, Variant { is_extended, defect }: Variant) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let (true_clock, fabric) = (TokioClock::new(START_TIME), Fabric::new(StdRng::from_rng(&mut random)));
         let (node_count, robot_count) = (random.random_range(3..=6), random.random_range(3..=5));
@@ -124,7 +145,7 @@ impl Simulation {
         let client = create_client(&client_config, fabric.start_process(investigator_host));
         let trust_root = Arc::new(build_trust_root(&state));
         let investigator = Investigator { client, trust_root, truth, true_clock, robot_count, defect };
-        Self { world: World { servers, robots, investigator_host }, investigator, random }
+        Self { world: World { servers, robots, investigator_host }, investigator, is_extended, random }
     }
 
     async fn run(mut self) {
@@ -144,6 +165,9 @@ impl Simulation {
             self.world.servers.iter_mut().for_each(Server::restart_if_failed);
         }
         let has_hung = tokio::time::timeout_at(deadline, questions.join_all()).await.is_err();
+        if self.is_extended && self.investigator.truth.lock().violations.is_empty() {
+            self.compare_routes(end_time).await;
+        }
         let mut truth = self.investigator.truth.lock();
         truth.violations.extend(has_hung.then(|| "liveness: a question has neither an answer nor an error".to_owned()));
         for node in self.world.servers.iter().filter_map(Server::get_node) {
@@ -156,9 +180,20 @@ impl Simulation {
         }
     }
 
+    /// Asks questions about windows up to `end_time` through every route.
+    async fn compare_routes(&mut self, end_time: i64) {
+        for _ in 0..COMPARISON_COUNT {
+            let to = self.random.random_range(START_TIME..=end_time);
+            let window = to - self.random.random_range(1..3 * NANOSECONDS_PER_SECOND)..=to;
+            if let Err(cause) = self.investigator.check_agreement(Question::draw(window, &mut self.random)).await {
+                self.investigator.truth.lock().violations.insert(format!("liveness: after the recovery, {cause}"));
+            }
+        }
+    }
+
     /// Returns the questions that are still open.
     async fn apply_load(&mut self) -> JoinSet<Result<(), String>> {
-        let mut injector = FaultInjector::new(&self.world, StdRng::from_rng(&mut self.random));
+        let mut injector = FaultInjector::new(&self.world, self.is_extended, StdRng::from_rng(&mut self.random));
         let fault_probability = *[0.004, 0.01, 0.02].choose(&mut self.random).expect("the list is not empty");
         let burst_start = START_TIME + self.random.random_range(2..12) * NANOSECONDS_PER_SECOND;
         let burst = self.random.random_bool(BURST_PROBABILITY).then_some(burst_start..=burst_start + BURST_NS);
@@ -195,7 +230,12 @@ impl Simulation {
                     }
                 };
                 let question = Question::draw(window, &mut self.random);
-                questions.spawn_local(self.investigator.clone().check_answer(question));
+                if self.is_extended && self.random.random_bool(0.7) {
+                    let random = StdRng::from_rng(&mut self.random);
+                    questions.spawn_local(self.investigator.clone().check_follow_up(question, random));
+                } else {
+                    questions.spawn_local(self.investigator.clone().check_answer(question));
+                }
                 last_asked_at = Instant::now();
             }
         }

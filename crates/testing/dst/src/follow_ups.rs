@@ -1,0 +1,232 @@
+//! Searches, counts and explanations, checked against the truth of the run and against the query's answer.
+
+use std::collections::BTreeSet;
+
+use cbb_api::query::{
+    AncestorsResponse, EXPLAIN_PATH, ExplainRequest, RelationResponse, SEARCH_PATH, SearchRequest, SearchResponse,
+    SelectionRequest,
+};
+use cbb_api::{ApiError, ErrorCode};
+use cbb_format::Hash;
+use cbb_platform::Clock;
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::checks::{accepts_name, describe_event};
+use crate::fleet::format_robot_name;
+use crate::investigator::{Defect, Investigator, Question, Route, is_caused_by_faults};
+use crate::listing::Listing;
+use crate::truth::{TrueEvent, Truth};
+
+const SEARCH_LIMIT: usize = 10_000;
+/// The most events between the two of a comparison.
+const MAX_EVENT_DISTANCE: usize = 300;
+
+enum Failure {
+    NoAnswer(ApiError),
+    Violation(String),
+}
+
+impl From<ApiError> for Failure {
+    fn from(error: ApiError) -> Self {
+        match is_caused_by_faults(&error) {
+            true => Self::NoAnswer(error),
+            false => Self::Violation(format!("unexpected error: {error}")),
+        }
+    }
+}
+
+fn require(condition: bool, describe_violation: impl FnOnce() -> String) -> Result<(), Failure> {
+    condition.then_some(()).ok_or_else(|| Failure::Violation(describe_violation()))
+}
+
+fn format_reference(event: &TrueEvent) -> String {
+    format!("{}:{}@{}", format_robot_name(event.robot), event.token.sequence, event.token.hash)
+}
+
+fn is_saved_before(event: &TrueEvent, time: i64) -> bool {
+    event.saved_at.is_some_and(|saved_at| saved_at < time)
+}
+
+fn parse_hashes(response: &SearchResponse) -> BTreeSet<Hash> {
+    response.events.iter().map(|row| row.hash.parse().expect("a hash is hex")).collect()
+}
+
+/// Returns whether a path of events that were saved before `time` leads from `first` to `last`.
+fn has_saved_path(truth: &Truth, first: usize, last: usize, time: i64) -> bool {
+    let mut ancestors = BTreeSet::from([last]);
+    for index in (first + 1..=last).rev() {
+        if ancestors.contains(&index) && is_saved_before(&truth.events[index], time) {
+            ancestors.extend(&truth.events[index].predecessors);
+        }
+    }
+    ancestors.contains(&first)
+}
+
+impl Investigator {
+    /// Records any violation in a search, a count or an explanation about the window of `question`.
+    pub async fn check_follow_up(self, question: Question, mut random: StdRng) -> Result<(), String> {
+        let asked_at = self.true_clock.get_wall_time();
+        let result = match random.random_range(0..4) {
+            0 => self.check_search(&question, false).await.map(drop),
+            1 => self.check_search(&question, true).await.map(drop),
+            kind => self.check_explanation(&question, kind == 2, &mut random).await,
+        };
+        self.record_result(result, &question, asked_at)
+    }
+
+    /// Records a violation unless every route gives the same answer to `question`, whose record no longer changes.
+    pub async fn check_agreement(&self, mut question: Question) -> Result<(), String> {
+        let asked_at = self.true_clock.get_wall_time();
+        let result = self.compare_routes(&mut question).await;
+        self.record_result(result, &question, asked_at)
+    }
+
+    fn record_result(&self, result: Result<(), Failure>, question: &Question, asked_at: i64) -> Result<(), String> {
+        match result {
+            Ok(()) => Ok(()),
+            Err(Failure::NoAnswer(error)) => Err(error.to_string()),
+            Err(Failure::Violation(violation)) => {
+                let violation = format!("{violation}; asked at {asked_at}: {question:?}");
+                tracing::error!(violation);
+                self.truth.lock().violations.insert(violation);
+                Ok(())
+            }
+        }
+    }
+
+    async fn compare_routes(&self, question: &mut Question) -> Result<(), Failure> {
+        question.request.redacted_robots.clear();
+        let mut listings: Vec<Listing> = Vec::new();
+        for route in Route::ALL {
+            (question.route, question.nonce) = (route, question.nonce + 1);
+            let reply = self.fetch_reply(question).await?;
+            let listing =
+                self.read_reply(reply, question.nonce).map_err(|error| Failure::Violation(error.to_string()))?;
+            if let Some(difference) = listings.first().and_then(|first| first.find_difference(&listing)) {
+                return Err(Failure::Violation(format!("routes: {:?} and {route:?} {difference}", Route::ALL[0])));
+            }
+            listings.push(listing);
+        }
+        let (search, count) = (self.check_search(question, false).await?, self.check_search(question, true).await?);
+        self.truth.lock().count("comparisons of routes", 1);
+        let SelectionRequest { zones, near, robots, .. } = &question.request.selection;
+        // A query selects by robot where a search selects by event, and also lists events about its robots.
+        if zones.is_empty() && near.is_none() && robots.is_empty() {
+            let results = BTreeSet::from_iter(listings[0].events.iter().filter(|it| !it.is_context).map(|it| it.hash));
+            let counts = (count.total_count, results.len() as u64);
+            require(counts.0 == Some(counts.1), || format!("routes: the count and the query have {counts:?} events"))?;
+            require(search.truncated || parse_hashes(&search) == results, || {
+                format!("routes: the search lists {} events, and the query {}", search.events.len(), results.len())
+            })?;
+            let named = BTreeSet::from_iter(listings[0].summary.incomplete.iter().map(|span| &span.robot));
+            for response in [&search, &count] {
+                let unsearched = BTreeSet::from_iter(response.possibly_incomplete.iter().map(|it| &it.robot));
+                require(unsearched == named, || format!("routes: a search names {unsearched:?}, the query {named:?}"))?;
+            }
+        }
+        let counts = (count.total_count, search.events.len() as u64);
+        require(search.truncated || counts.0 == Some(counts.1), || {
+            format!("routes: the count and the search have {counts:?} events")
+        })
+    }
+
+    /// A search has only events that happened, and lacks none of a robot that it does not name. A count is within those bounds.
+    async fn check_search(&self, question: &Question, is_count: bool) -> Result<SearchResponse, Failure> {
+        let (selection, asked_at) = (&question.request.selection, self.true_clock.get_wall_time());
+        let request = SearchRequest {
+            selection: selection.clone(),
+            limit: (!is_count).then_some(SEARCH_LIMIT),
+            count_by: is_count.then(Vec::new),
+            ..SearchRequest::default()
+        };
+        let client = self.client.with_single_endpoint(question.nonce);
+        let mut response: SearchResponse = client.post_json(SEARCH_PATH, &request).await?;
+        if matches!(self.defect, Some(Defect::ShortSearch)) {
+            response.events.truncate(response.events.len() / 2);
+            response.total_count = response.total_count.map(|count| count / 2);
+        }
+        let mut truth = self.truth.lock();
+        truth.count(if is_count { "counts" } else { "searches" }, 1);
+        let has_area = !selection.zones.is_empty() || selection.near.is_some();
+        let can_match = |event: &&TrueEvent| {
+            accepts_name(&selection.types, event.event_type)
+                && accepts_name(&selection.robots, &format_robot_name(event.robot))
+        };
+        let candidates = truth.events.iter().filter(|event| question.window.contains(&event.time)).filter(can_match);
+        // An answer without a confirmed registry is incomplete, and can name no robot.
+        let is_unqualified = !response.incomplete || !response.possibly_incomplete.is_empty();
+        let owed_events = Vec::from_iter(candidates.clone().filter(|event| {
+            let name = format_robot_name(event.robot);
+            is_unqualified
+                && !response.timed_out
+                && response.possibly_incomplete.iter().all(|it| it.robot != name)
+                && (is_saved_before(event, asked_at) || !truth.restored_robots.contains(&event.robot))
+                && (!has_area || event.location.zone.is_some_and(|zone| selection.zones.iter().any(|it| it == zone)))
+        }));
+        if let Some((count, uncertain_count)) = response.total_count.zip(response.uncertain_count) {
+            let (minimum, maximum) = (owed_events.len() as u64, candidates.count() as u64 + uncertain_count);
+            require((minimum..=maximum).contains(&count), || {
+                format!("search: count={count} is outside {minimum} to {maximum}")
+            })?;
+            return Ok(response);
+        }
+        let hashes = parse_hashes(&response);
+        require(hashes.len() == response.events.len(), || "search: an event is listed twice".into())?;
+        for hash in &hashes {
+            let event = truth.indexes.get(hash).map(|index| &truth.events[*index]);
+            require(event.filter(can_match).is_some(), || format!("search: {hash} does not match"))?;
+        }
+        match owed_events.iter().find(|event| !response.truncated && !hashes.contains(&event.token.hash)) {
+            Some(event) => Err(Failure::Violation(format!("search: {} is missing", describe_event(event)))),
+            None => Ok(response),
+        }
+    }
+
+    /// An explanation claims no false order, and misses no saved cause or path unless it says that it can.
+    async fn check_explanation(&self, question: &Question, is_pair: bool, random: &mut StdRng) -> Result<(), Failure> {
+        let asked_at = self.true_clock.get_wall_time();
+        let (first, last, request) = {
+            let events = &self.truth.lock().events;
+            let end = events.partition_point(|event| event.time <= *question.window.end());
+            let mut saved = (0..end).rev().filter(|index| is_saved_before(&events[*index], asked_at));
+            let Some((last, first)) = saved.next().zip(saved.nth(random.random_range(0..MAX_EVENT_DISTANCE))) else {
+                return Ok(());
+            };
+            let (event, other_event) = (format_reference(&events[last]), format_reference(&events[first]));
+            (first, last, ExplainRequest { event, other_event: is_pair.then_some(other_event), ..Default::default() })
+        };
+        let client = self.client.with_single_endpoint(question.nonce);
+        let describe_refusal = |error: ApiError| match error.get_code() {
+            Some(ErrorCode::NotFound) => Failure::Violation(format!("explain: a saved event is not found: {error}")),
+            _ => error.into(),
+        };
+        if is_pair {
+            let response: RelationResponse =
+                client.post_json(EXPLAIN_PATH, &request).await.map_err(describe_refusal)?;
+            let mut truth = self.truth.lock();
+            truth.count("comparisons of events", 1);
+            let (relation, is_later) = (&*response.relation, truth.events[first].time < truth.events[last].time);
+            let is_false = relation == "happened_before" || (relation == "earlier_by_time" && is_later);
+            require(!is_false, || format!("explain: {request:?} is not {relation}"))?;
+            let has_path = response.search_complete && has_saved_path(&truth, first, last, asked_at);
+            return require(!has_path || relation == "happened_after", || {
+                format!("explain: {request:?} has a saved path, and is called {relation}")
+            });
+        }
+        let response: AncestorsResponse = client.post_json(EXPLAIN_PATH, &request).await.map_err(describe_refusal)?;
+        let mut truth = self.truth.lock();
+        truth.count("explanations", 1);
+        let listed =
+            BTreeSet::from_iter(response.events.iter().filter_map(|row| truth.indexes.get(&row.hash.parse().ok()?)));
+        require(listed.last() == Some(&&last), || format!("explain: {request:?} lists a later event, or not its own"))?;
+        let causes = truth.events[last].predecessors.iter().map(|index| (index, &truth.events[*index]));
+        let mut cited = causes.filter(|(_, cause)| cause.robot != truth.events[last].robot && response.search_complete);
+        match cited.find(|(index, _)| !listed.contains(index)).filter(|(_, cause)| is_saved_before(cause, asked_at)) {
+            Some((_, cause)) => {
+                Err(Failure::Violation(format!("explain: {request:?} lacks {}", describe_event(cause))))
+            }
+            None => Ok(()),
+        }
+    }
+}
