@@ -11,4 +11,4 @@ had not waited, so they had none.
 **Fix.** With 32 requests or 32 KiB unanswered, which is far less than a socket holds, an event states its age, however low.
 A client that exits in that state without closing its recorder is `overflow`, although it may have lost nothing.
 
-**Test.** `client_states_an_age_before_its_socket_is_full`.
+**Test.** `client_marks_its_requests_before_its_socket_is_full`. The field `queued` has since replaced the age.

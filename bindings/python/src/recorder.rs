@@ -1,6 +1,7 @@
 //! Recording from Python.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
@@ -46,6 +47,11 @@ fn extract_payload<'a>(payload: &'a Bound<'_, PyAny>, storage: &'a mut Option<Py
         true => payload.py().import("json")?.call_method1("dumps", (payload,))?.call_method0("encode")?.extract()?,
         false => payload.extract()?,
     }))
+}
+
+/// Returns the truth value of `flag`. Some objects, such as a NumPy array, have none.
+fn extract_flag(flag: Option<Bound<'_, PyAny>>, name: &str, omissions: &mut Omissions) -> bool {
+    flag.and_then(|flag| omissions.check(name, flag.is_truthy())).unwrap_or(false)
 }
 
 /// Returns the valid elements of a sequence of strings.
@@ -127,7 +133,7 @@ impl Recorder {
         Self::new(cbb_agent::Recorder::connect(&socket_path, source, convert_timeout(response_timeout)?), false)
     }
 
-    #[pyo3(signature = (event_type, payload = None, *, zone = None, citations = None, pose = None, subjects = None, source = None, urgent = false, retained = false, observed = false, age = None))]
+    #[pyo3(signature = (event_type, payload = None, *, zone = None, citations = None, pose = None, subjects = None, source = None, urgent = None, retained = None, observed = None, age = None))]
     #[expect(clippy::too_many_arguments, reason = "they are keyword arguments in Python")]
     fn record(
         &self,
@@ -139,9 +145,9 @@ impl Recorder {
         pose: Option<Bound<'_, PyAny>>,
         subjects: Option<Bound<'_, PyAny>>,
         source: Option<Bound<'_, PyAny>>,
-        #[pyo3(from_py_with = PyAnyMethods::is_truthy)] urgent: bool,
-        #[pyo3(from_py_with = PyAnyMethods::is_truthy)] retained: bool,
-        #[pyo3(from_py_with = PyAnyMethods::is_truthy)] observed: bool,
+        urgent: Option<Bound<'_, PyAny>>,
+        retained: Option<Bound<'_, PyAny>>,
+        observed: Option<Bound<'_, PyAny>>,
         age: Option<Bound<'_, PyAny>>,
     ) -> PyResult<Option<Receipt>> {
         let (recorder, omissions, mut storage) = (self.get_recorder()?, &mut Omissions::default(), None);
@@ -162,9 +168,9 @@ impl Recorder {
             pose: pose.and_then(|[x, y, heading]| omissions.check("pose", Pose::from_metres(x, y, heading))),
             subjects: &extract_list::<Name>(subjects, "subjects", omissions),
             source: source.as_deref(),
-            urgent,
-            retained,
-            observed,
+            urgent: extract_flag(urgent, "urgent", omissions),
+            retained: extract_flag(retained, "retained", omissions),
+            observed: extract_flag(observed, "observed", omissions),
             age: age.unwrap_or_default(),
         };
         let token = match self.is_embedded && event.payload.len() < MIN_DETACHED_PAYLOAD_BYTES {
@@ -204,6 +210,13 @@ impl Recorder {
     #[pyo3(signature = (name, timeout = DEFAULT_TIMEOUT_SECONDS))]
     fn open_input(&self, python: Python<'_>, name: String, timeout: f64) -> PyResult<()> {
         self.execute_command(python, Command::OpenInput { name }, timeout).map(drop)
+    }
+
+    #[pyo3(signature = (request_interval, timeout = DEFAULT_TIMEOUT_SECONDS))]
+    fn set_input_timeout(&self, python: Python<'_>, request_interval: f64, timeout: f64) -> PyResult<()> {
+        let timeout_ms = NonZeroU64::new(convert_timeout(request_interval)?.as_millis() as u64)
+            .ok_or_else(|| create_input_error(format!("request_interval={request_interval} is below 0.001")))?;
+        self.execute_command(python, Command::SetInputTimeout { timeout_ms }, timeout).map(drop)
     }
 
     #[pyo3(signature = (timeout = DEFAULT_TIMEOUT_SECONDS))]

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
+import numpy
 import pytest
 from conftest import REPOSITORY, Fleet, run_command, stop_process, wait_until
 
@@ -96,6 +97,7 @@ def test_event_is_kept_without_its_invalid_field(fleet: Fleet) -> None:
         {"payload": object()},
         {"source": b"plc"},
         {"age": -1},
+        {"retained": numpy.array([1, 2])},
     ]
     agent, socket_path = fleet.start_agent("cart")
     for recorder in [

@@ -482,6 +482,26 @@ def test_offset_of_a_publishers_clock_is_no_delay(
     assert delayed_indexes == expected
 
 
+def test_stall_is_declared_while_it_lasts_also_after_a_restart_of_the_agent(
+    fleet: Fleet, node: Any
+) -> None:
+    node.create_publisher(String, "/map", LATCHED).publish(String(data="hall"))
+    agent, socket_path = fleet.start_agent("cart")
+    recorder = fleet.start_process("cbb-ros2-record", "--socket", socket_path, "/map")
+    wait_for_text(fleet, "hall")
+    stop_process(agent)
+    assert isinstance(agent.args, tuple)
+    fleet.start_process(*agent.args)
+    # This message shows that the node has reconnected.
+    node.create_publisher(String, "/map", LATCHED).publish(String(data="yard"))
+    wait_for_texts_in_force(fleet, node, ["hall", "yard"])
+    with pause_process(recorder):
+        instant = datetime.now(UTC)
+        wait_until("it is declared", lambda: query_instant(fleet, node, instant).incomplete)
+        assert query_instant(fleet, node, datetime.now(UTC)).incomplete
+    wait_for_texts_in_force(fleet, node, ["hall", "yard"])
+
+
 def test_stall_before_a_crash_is_declared(fleet: Fleet, node: Any) -> None:
     node.create_publisher(String, "/map", LATCHED).publish(String(data="hall"))
     recorder = start_recorder(fleet, "/map")

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Read};
+use std::num::NonZeroU64;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -26,12 +27,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// An event's age is not sent below this.
 const MIN_STATED_AGE: Duration = Duration::from_millis(10);
-/// With this many unanswered requests or bytes, the socket can be full after the next request. That then states
-/// its age, however low, so that the agent declares a loss if this process ends with further requests in its buffer.
+/// With this many unanswered requests or bytes, the socket can be full after the next request. That is then
+/// marked as `queued`, so that the agent declares a loss if this process ends with further requests in its buffer.
 const CONGESTED_REQUEST_COUNT: usize = 32;
 const CONGESTED_BYTES: usize = 32 << 10;
-/// The blank bytes after a request's opening brace, which `"age_ms":N,` replaces when it is sent.
-const AGE_FIELD_BYTES: usize = 32;
+/// The blank bytes after a request's opening brace, which `"age_ms":N,"queued":true,` replaces when it is sent.
+const AGE_FIELD_BYTES: usize = 48;
 /// How long a call in a burst polls for its response before it sleeps.
 const RESPONSE_POLL_DURATION: Duration = Duration::from_micros(50);
 
@@ -48,17 +49,21 @@ struct Request {
 }
 
 impl Request {
-    /// Makes the line state how long ago `event_time` is now.
-    fn update_age(&mut self, is_congested: bool) {
-        let is_stated = |age: &Duration| self.is_drop_report || is_congested || *age >= MIN_STATED_AGE;
-        if let Some(age) = self.event_time.map(|time| time.elapsed()).filter(is_stated) {
-            let field = match age.as_millis() {
-                0 if !self.is_drop_report => r#""age_ms":0.001,"#.into(),
-                age_ms => format!(r#""age_ms":{},"#, age_ms.clamp(1, u64::MAX.into())),
-            };
-            self.line[1..AGE_FIELD_BYTES].fill(b' ');
-            self.line[1..][..field.len()].copy_from_slice(field.as_bytes());
+    /// Makes the line state how long ago `event_time` is now, and whether later requests can stay in the buffer.
+    fn update_age(&mut self, is_congested: bool, has_successor: bool) {
+        let Some(age) = self.event_time.map(|time| time.elapsed()) else {
+            return;
+        };
+        let mut fields = String::new();
+        let is_age_stated = self.is_drop_report || age >= MIN_STATED_AGE;
+        if is_age_stated {
+            fields = format!(r#""age_ms":{},"#, age.as_millis().clamp(1, u64::MAX.into()));
         }
+        if !self.is_drop_report && (is_congested || (is_age_stated && has_successor)) {
+            fields += r#""queued":true,"#;
+        }
+        self.line[1..AGE_FIELD_BYTES].fill(b' ');
+        self.line[1..][..fields.len()].copy_from_slice(fields.as_bytes());
     }
 }
 
@@ -78,6 +83,8 @@ struct Connection {
     dropped_events: Option<(u64, Instant)>,
     /// The inputs that each new stream opens.
     inputs: BTreeSet<String>,
+    /// The timeout that each new stream with inputs sets.
+    input_timeout_ms: Option<NonZeroU64>,
     has_retry_thread: bool,
     last_call_end: Instant,
 }
@@ -102,6 +109,7 @@ impl AgentClient {
             awaited: Vec::new(),
             dropped_events: None,
             inputs: BTreeSet::new(),
+            input_timeout_ms: None,
             has_retry_thread: false,
             last_call_end: Instant::now(),
         };
@@ -138,7 +146,8 @@ impl AgentClient {
         let id = connection.enqueue_request(command, None)?;
         match command {
             Command::OpenInput { name } => drop(connection.inputs.insert(name.clone())),
-            Command::CloseInput {} => connection.inputs.clear(),
+            Command::SetInputTimeout { timeout_ms } => connection.input_timeout_ms = Some(*timeout_ms),
+            Command::CloseInput {} => (connection.inputs, connection.input_timeout_ms) = (BTreeSet::new(), None),
             _ => {}
         }
         connection.awaited.push((id, None));
@@ -285,8 +294,11 @@ impl Connection {
     fn write_or_disconnect(&mut self) {
         if self.stream.is_none() {
             self.stream = connect_stream(&self.path).ok();
-            for name in self.stream.as_ref().map(|_| self.inputs.clone()).unwrap_or_default() {
-                self.push_request(&Command::OpenInput { name }, 0, None, false);
+            let inputs = self.stream.as_ref().map(|_| self.inputs.clone()).unwrap_or_default();
+            let timeout_ms = self.input_timeout_ms.filter(|_| !inputs.is_empty());
+            let set_timeout = timeout_ms.map(|timeout_ms| Command::SetInputTimeout { timeout_ms });
+            for command in set_timeout.into_iter().chain(inputs.into_iter().map(|name| Command::OpenInput { name })) {
+                self.push_request(&command, 0, None, false);
                 // It goes first, so that the agent knows the input if this process ends before its buffer is sent.
                 self.unsent.rotate_right(1);
             }
@@ -313,11 +325,11 @@ impl Connection {
         let Some(stream) = &self.stream else {
             return Ok(());
         };
-        while let Some(request) = self.unsent.front_mut() {
+        while let (unsent_count, Some(request)) = (self.unsent.len(), self.unsent.front_mut()) {
             if self.written_bytes == 0 {
                 let is_congested = self.unanswered.len() >= CONGESTED_REQUEST_COUNT
                     || self.unanswered.iter().map(|it| it.length).sum::<usize>() + request.length >= CONGESTED_BYTES;
-                request.update_age(is_congested);
+                request.update_age(is_congested, unsent_count > 1);
             }
             // A C host process may not ignore SIGPIPE.
             match net::send(stream, &request.line[self.written_bytes..], SendFlags::NOSIGNAL) {

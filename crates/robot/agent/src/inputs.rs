@@ -2,9 +2,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cbb_client::{LostInput, Robot};
 use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::stream::InputStream;
 
 pub(crate) const MAX_INPUT_COUNT: usize = 1024;
 
@@ -69,5 +73,39 @@ impl Drop for OpenInput {
         if !self.is_closed {
             status.failure = Some(self.robot.report_lost_input());
         }
+    }
+}
+
+/// Makes the robot incomplete while a relay that is still connected sends no request, as when it hangs.
+pub(crate) struct InputWatchdog {
+    /// The monotonic time of the last request. Its task ends with it.
+    request_time: watch::Sender<u64>,
+}
+
+impl InputWatchdog {
+    pub(crate) fn start(robot: Robot, stream: Arc<InputStream>, timeout: Duration, request_time: u64) -> Self {
+        let (request_time, mut requests) = watch::channel(request_time);
+        tokio::spawn(async move {
+            loop {
+                match tokio::time::timeout(timeout, requests.changed()).await {
+                    Ok(Ok(())) => {}
+                    Ok(Err(_)) => return,
+                    // The agent itself has stalled. It dates or declares the waiting requests.
+                    Err(_) if stream.find_loss_start().is_some() => {}
+                    Err(_) if !matches!(requests.has_changed(), Ok(false)) => {}
+                    Err(_) => {
+                        tracing::warn!(?timeout, "an input has sent no request within its timeout");
+                        robot.report_loss_since(*requests.borrow());
+                        let _failure = robot.report_lost_input();
+                        let _ = requests.changed().await;
+                    }
+                }
+            }
+        });
+        Self { request_time }
+    }
+
+    pub(crate) fn add_request(&self, time: u64) {
+        self.request_time.send_replace(time);
     }
 }

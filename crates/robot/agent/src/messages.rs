@@ -100,6 +100,12 @@ pub enum Command {
         /// Identifies the input across restarts of its process.
         name: String,
     },
+    /// Promises a request within each timeout, until [`Command::CloseInput`]. Without one, the robot is
+    /// incomplete from the last request to the next, also if the connection stays open.
+    SetInputTimeout {
+        /// The longest interval between two requests.
+        timeout_ms: std::num::NonZeroU64,
+    },
     /// Ends this connection's inputs. If one is opened again, the span in between is incomplete.
     CloseInput {},
 }

@@ -30,6 +30,8 @@ pub(crate) struct ParsedRequest {
     pub observed: bool,
     pub sign_token: bool,
     pub age: Duration,
+    /// The client can have further events in its buffer.
+    pub queued: bool,
     pub has_command: bool,
     pub omissions: Omissions,
     /// The line is not UTF-8, so a replacement character stands for lost bytes.
@@ -96,6 +98,7 @@ impl ParsedRequest {
             "observed" => self.observed = serde_json::from_str(json)?,
             "age_ms" => self.age = Duration::try_from_secs_f64(serde_json::from_str::<f64>(json)? / 1000.0)?,
             "omitted" => Err(serde_json::from_str::<String>(json)?)?,
+            "queued" => self.queued = serde_json::from_str(json)?,
             "sign_token" => self.sign_token = serde_json::from_str(json)?,
             _ => {
                 self.has_command |= name == "command";

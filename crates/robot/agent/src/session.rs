@@ -8,7 +8,7 @@ use std::time::Duration;
 use cbb_client::{Arrival, ClientError, Event, Omissions, RecordError, Robot, RobotStatus};
 use cbb_format::Citation;
 
-use crate::inputs::{InputTable, MAX_INPUT_COUNT, OpenInput};
+use crate::inputs::{InputTable, InputWatchdog, MAX_INPUT_COUNT, OpenInput};
 use crate::lines::{Line, LineSplitter};
 use crate::messages::{Command, Response, append_line};
 use crate::peer::Peer;
@@ -53,6 +53,8 @@ impl Session {
             peer,
             inputs,
             open_inputs: HashMap::new(),
+            stream: stream.clone(),
+            watchdog: None,
             is_spool_stalled: false,
             backlog_time: None,
         };
@@ -102,8 +104,10 @@ struct RequestExecutor {
     peer: Option<Arc<Peer>>,
     inputs: InputTable,
     open_inputs: HashMap<String, OpenInput>,
+    stream: Arc<InputStream>,
+    watchdog: Option<InputWatchdog>,
     is_spool_stalled: bool,
-    /// The monotonic time of the last event, if that had waited in the client's queue.
+    /// The monotonic time of the last event, if the client can have queued further ones.
     backlog_time: Option<u64>,
 }
 
@@ -116,6 +120,9 @@ impl RequestExecutor {
         for input in self.open_inputs.values_mut() {
             input.request_time = arrival.earliest;
         }
+        if let Some(watchdog) = &self.watchdog {
+            watchdog.add_request(arrival.earliest);
+        }
         if request.has_command && request.event_type.is_none() {
             let mut command = serde_json::from_slice(line.bytes)?;
             match &mut command {
@@ -126,7 +133,14 @@ impl RequestExecutor {
                     let input = self.inputs.open_input(name.clone(), &self.robot, arrival.earliest);
                     self.open_inputs.insert(name.clone(), input);
                 }
-                Command::CloseInput {} => self.open_inputs.drain().for_each(|(_, input)| input.close()),
+                Command::SetInputTimeout { timeout_ms } => {
+                    let (robot, timeout) = (self.robot.clone(), Duration::from_millis(timeout_ms.get()));
+                    self.watchdog = Some(InputWatchdog::start(robot, self.stream.clone(), timeout, arrival.earliest));
+                }
+                Command::CloseInput {} => {
+                    self.open_inputs.drain().for_each(|(_, input)| input.close());
+                    self.watchdog = None;
+                }
                 Command::ReportDroppedEvents { event_count, age_ms } if (*event_count, *age_ms) != (0, 0) => {
                     let delay_ns = self.robot.get_monotonic_time().saturating_sub(arrival.earliest);
                     *age_ms = age_ms.saturating_add(delay_ns.div_ceil(1_000_000));
@@ -137,7 +151,7 @@ impl RequestExecutor {
             return Ok(Response::Status { status: execute_command(&self.robot, command).await?.into() });
         }
         let event_time = Duration::from_nanos(arrival.earliest).saturating_sub(request.age);
-        self.backlog_time = (!request.age.is_zero()).then_some(event_time.as_nanos() as u64);
+        self.backlog_time = request.queued.then_some(event_time.as_nanos() as u64);
         self.wait_for_spool().await;
         self.record_event(request, arrival)
     }
@@ -187,7 +201,10 @@ impl RequestExecutor {
 pub(crate) async fn execute_command(robot: &Robot, command: Command) -> Result<RobotStatus, ClientError> {
     match command {
         // An input belongs to a connection. An embedded recorder ends with its only process.
-        Command::GetStatus {} | Command::OpenInput { .. } | Command::CloseInput {} => {}
+        Command::GetStatus {}
+        | Command::OpenInput { .. }
+        | Command::SetInputTimeout { .. }
+        | Command::CloseInput {} => {}
         Command::Flush {} => robot.flush().await?,
         Command::PauseUpload {} => robot.set_upload_paused(true),
         Command::ResumeUpload {} => robot.set_upload_paused(false),

@@ -16,6 +16,7 @@ use cbb_platform::{Clock, Platform};
 use crate::clock_file::ClockFile;
 use crate::spool::{ChainState, EncodedSegment, SEGMENT_TARGET_BYTES, SegmentDescriptor};
 use crate::time_bounds::TimeBounds;
+use crate::update_order::{NewestUpdate, Update, UpdateOrder};
 use crate::{Arrival, Event, InputQueue, InputState, MAX_EVENT_DELAY, Omissions, Receipt, RecordError};
 
 /// A boot that connects has its own anchor within this time.
@@ -69,11 +70,13 @@ fn is_late(event_time: u64, entry_time: u64) -> bool {
 }
 
 /// The events refused since the last entry.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Refusals {
     count: u64,
     first_monotonic_time: u64,
     last_monotonic_time: u64,
+    /// How long before the monotonic time 0 the loss began.
+    earlier_age_ns: u64,
 }
 
 /// The head of a chain, and the entries that are not yet in the spool.
@@ -131,7 +134,12 @@ pub(crate) struct ChainWriter {
     /// The monotonic times that the latest adjacent overflow entries make incomplete.
     declared_times: Option<RangeInclusive<u64>>,
     /// The zones that `observed` events of this boot named for their first subjects.
-    vehicle_zones: BTreeMap<Name, Name>,
+    vehicle_zones: BTreeMap<Name, (Name, NewestUpdate)>,
+    newest_zone: NewestUpdate,
+    /// Of the robot or any vehicle.
+    newest_pose: NewestUpdate,
+    /// Of any type and source.
+    newest_retained_event: NewestUpdate,
     is_shut_down: bool,
 }
 
@@ -174,6 +182,9 @@ impl ChainWriter {
             entry_time: None,
             declared_times: None,
             vehicle_zones: BTreeMap::new(),
+            newest_zone: NewestUpdate::default(),
+            newest_pose: NewestUpdate::default(),
+            newest_retained_event: NewestUpdate::default(),
             is_shut_down: false,
         }
     }
@@ -234,20 +245,34 @@ impl ChainWriter {
         let [earliest, latest] = arrival_times.map(|time| time.min(now).saturating_sub(age_ns));
         // The uncertainty of an arrival that was seen in time needs no `cbb.loss` entry.
         let loss_age_ns = now - if is_late(earliest, latest) { earliest } else { latest };
-        let event = &event.omit_invalid_fields(omissions).inspect_err(|_| self.refuse_event(event, loss_age_ns))?;
+        let update = Update {
+            earliest,
+            latest,
+            source: Some(event.source.unwrap_or_default()),
+            is_late: is_late(earliest, now),
+        };
+        let event =
+            &event.omit_invalid_fields(omissions).inspect_err(|_| self.refuse_event(event, update, loss_age_ns))?;
         if let Err(error) = self.check_space(event.estimate_stored_bytes(), event.urgent, spool_bytes) {
-            self.refuse_event(event, loss_age_ns);
+            self.refuse_event(event, update, loss_age_ns);
             return Err(error);
         }
         let get_entry_time = |writer: &Self| {
             latest.max(writer.head.monotonic_time).max(writer.refusals.map_or(0, |it| it.last_monotonic_time))
         };
-        if is_late(earliest, get_entry_time(self)) && !self.is_declared(earliest, latest) {
+        if is_late(earliest, get_entry_time(self)) && !self.is_declared(earliest, get_entry_time(self)) {
             self.add_refusals(0, now.saturating_sub(earliest));
         }
         self.entry_time = Some(get_entry_time(self));
         self.append_deferred_entries();
-        let token = self.append_located_event(event);
+        let token = self.append_located_event(event, update);
+        if self.check_outdated_value(event, update) {
+            // No pose or retained value is trusted across an overflow entry.
+            let time = self.head.monotonic_time;
+            self.refusals =
+                Some(Refusals { first_monotonic_time: time, last_monotonic_time: time, ..Refusals::default() });
+            self.append_deferred_entries();
+        }
         self.entry_time = None;
         if event.urgent {
             self.has_urgent_event = true;
@@ -259,11 +284,27 @@ impl ChainWriter {
         Ok(Receipt { sequence: token.sequence, token, is_partial: !omissions.is_empty() })
     }
 
-    /// Appends `event`. The zone of an observed vehicle stays in force for that vehicle only.
-    fn append_located_event(&mut self, event: &Event<'_>) -> Token {
-        let vehicle_zone = event.get_vehicle().and_then(|vehicle| self.update_vehicle_zone(vehicle, event.zone));
+    /// Returns whether `event` is late, and can have an older pose or retained value than an earlier entry.
+    fn check_outdated_value(&mut self, event: &Event<'_>, update: Update<'_>) -> bool {
+        let has_outdated_pose = event.pose.is_some() && self.newest_pose.add_update(update) != UpdateOrder::Newer;
+        // Retained events of different sources do not replace each other.
+        let has_outdated_value = event.retained && self.newest_retained_event.add_update(update) == UpdateOrder::Older;
+        update.is_late && (has_outdated_pose || has_outdated_value)
+    }
+
+    /// Appends `event`. The zone of an observed vehicle stays in force for that vehicle only, and an
+    /// outdated zone for no later entry.
+    fn append_located_event(&mut self, event: &Event<'_>, update: Update<'_>) -> Token {
+        let vehicle_zone =
+            event.get_vehicle().and_then(|vehicle| self.update_vehicle_zone(vehicle, event.zone, update));
         let Some(vehicle_zone) = vehicle_zone else {
-            return self.append_event(event);
+            let other_zone = event.zone.and_then(|zone| self.update_own_zone(zone, update));
+            let token = self.append_event(event);
+            if other_zone.is_some() {
+                self.pending_zone = other_zone;
+                self.append_system_event(&SystemEvent::Heartbeat);
+            }
+            return token;
         };
         let own_zone = self.pending_zone.take().unwrap_or_else(|| self.head.zone.clone());
         let token = self.append_event(&Event { zone: Some(&vehicle_zone), ..*event });
@@ -276,14 +317,23 @@ impl ChainWriter {
         token
     }
 
-    /// Returns the zone of `vehicle` after an event that names `zone`, if any event has named one.
-    fn update_vehicle_zone(&mut self, vehicle: &Name, zone: Option<&str>) -> Option<Name> {
+    /// Returns the robot's zone after an event that names `zone`, unless it is that one.
+    fn update_own_zone(&mut self, zone: &str, update: Update<'_>) -> Option<Name> {
+        self.newest_zone.add_update(update).find_other_zone(self.pending_zone.as_ref().unwrap_or(&self.head.zone), zone)
+    }
+
+    /// Returns the zone for the entry of an event of `vehicle` that names `zone`, if any event has named one.
+    fn update_vehicle_zone(&mut self, vehicle: &Name, zone: Option<&str>, update: Update<'_>) -> Option<Name> {
         let is_full = self.vehicle_zones.len() >= MAX_VEHICLE_COUNT;
         if is_full && !self.vehicle_zones.contains_key(vehicle) {
             return Some(zone.unwrap_or_default().into());
         }
-        self.vehicle_zones.extend(zone.map(|zone| (vehicle.clone(), zone.into())));
-        self.vehicle_zones.get(vehicle).cloned()
+        if let Some(zone) = zone {
+            let (current_zone, newest) = self.vehicle_zones.entry(vehicle.clone()).or_default();
+            *current_zone =
+                newest.add_update(update).find_other_zone(current_zone, zone).unwrap_or_else(|| zone.into());
+        }
+        self.vehicle_zones.get(vehicle).map(|(zone, _)| zone.clone())
     }
 
     /// Whether overflow entries already make the monotonic times from `earliest` to `latest` incomplete.
@@ -419,18 +469,24 @@ impl ChainWriter {
     /// A `count` of 0 with an age is an unknown number. Any of them can have named another zone.
     pub fn count_refusals(&mut self, count: u64, age_ns: u64) {
         if (count, age_ns) != (0, 0) {
-            self.pending_zone = Some(Name::default());
+            let latest = self.clock.get_monotonic_time();
+            let update = Update { earliest: latest.saturating_sub(age_ns), latest, source: None, is_late: false };
+            let own_zone = (self.pending_zone.insert(Name::default()), &mut self.newest_zone);
+            for (zone, newest) in self.vehicle_zones.values_mut().map(|it| (&mut it.0, &mut it.1)).chain([own_zone]) {
+                zone.clear();
+                newest.add_update(update);
+            }
         }
         self.add_refusals(count, age_ns);
     }
 
     /// Counts `event` as refused. The robot is still in the zone that it names.
-    fn refuse_event(&mut self, event: &Event<'_>, age_ns: u64) {
+    fn refuse_event(&mut self, event: &Event<'_>, update: Update<'_>, age_ns: u64) {
         let zone = event.zone.map(|zone| if zone.len() <= MAX_NAME_BYTES { zone } else { "" });
         if let Some(vehicle) = event.get_vehicle() {
-            self.update_vehicle_zone(vehicle, zone);
+            self.update_vehicle_zone(vehicle, zone, update);
         } else if let Some(zone) = zone {
-            self.pending_zone = Some(zone.into());
+            self.pending_zone = self.update_own_zone(zone, update).or_else(|| Some(zone.into()));
         }
         if event.event_type.starts_with(ChannelSchema::TYPE_PREFIX)
             && self.refused_schema_types.len() < MAX_REFUSED_SCHEMA_COUNT
@@ -446,10 +502,10 @@ impl ChainWriter {
             return;
         }
         let now = self.clock.get_monotonic_time();
-        let refusals =
-            self.refusals.get_or_insert(Refusals { count: 0, first_monotonic_time: now, last_monotonic_time: now });
+        let refusals = self.refusals.get_or_insert(Refusals { first_monotonic_time: now, ..Refusals::default() });
         refusals.count = refusals.count.saturating_add(count);
         refusals.first_monotonic_time = refusals.first_monotonic_time.min(now.saturating_sub(age_ns));
+        refusals.earlier_age_ns = refusals.earlier_age_ns.max(age_ns.saturating_sub(now));
         refusals.last_monotonic_time = now;
         self.refused_event_count = self.refused_event_count.saturating_add(count);
     }
@@ -513,13 +569,16 @@ impl ChainWriter {
         if self.lost_input_count > 0 || self.input_state == Some(InputState::Lost) {
             let (first_monotonic_time, last_monotonic_time) =
                 (self.head.monotonic_time, self.entry_time.unwrap_or_else(|| self.clock.get_monotonic_time()));
-            self.refusals.get_or_insert(Refusals { count: 0, first_monotonic_time, last_monotonic_time });
+            self.refusals.get_or_insert(Refusals { first_monotonic_time, last_monotonic_time, ..Refusals::default() });
         }
-        if let Some(Refusals { count, first_monotonic_time, last_monotonic_time }) = self.refusals.take() {
+        if let Some(Refusals { count, first_monotonic_time, last_monotonic_time, earlier_age_ns }) =
+            self.refusals.take()
+        {
             let start = first_monotonic_time.min(self.head.monotonic_time);
             let adjacent_times = self.declared_times.take().filter(|times| times.contains(&start));
             if first_monotonic_time < self.head.monotonic_time {
                 let max_age_ns = self.clock.get_monotonic_time().saturating_sub(first_monotonic_time);
+                let max_age_ns = max_age_ns.saturating_add(earlier_age_ns);
                 self.append_system_event(&SystemEvent::Loss { first_monotonic_time, max_age_ns });
             }
             self.append_system_event(&SystemEvent::Overflow {

@@ -29,6 +29,7 @@ mod salvage;
 mod shared;
 mod spool;
 mod time_bounds;
+mod update_order;
 mod uplink;
 mod writer;
 

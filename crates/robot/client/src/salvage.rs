@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use bytes::Bytes;
-use cbb_format::{ChainId, SequenceRange, SequenceSet};
+use cbb_format::{ChainId, Segment, SequenceRange, SequenceSet};
 use cbb_platform::Platform;
 
 use crate::ClientError;
@@ -23,6 +23,7 @@ pub struct SalvagedSegment {
 pub struct SalvagedSpool {
     directory: SpoolDirectory,
     contents: SpoolContents,
+    tail: Option<Segment>,
 }
 
 impl SalvagedSpool {
@@ -33,7 +34,7 @@ impl SalvagedSpool {
         if contents.head.is_none() {
             return Err(ClientError::from_invalid_file(path, "it has no spool with a readable segment"));
         }
-        Ok(Self { directory, contents })
+        Ok(Self { tail: contents.read_last_tail(&directory)?, directory, contents })
     }
 
     /// Reads the sealed segments in the order of recording, also those that were acknowledged.
@@ -52,7 +53,7 @@ impl SalvagedSpool {
         segments.chain(self.list_missing_segments().into_iter().map(Ok))
     }
 
-    /// Returns the ranges that were durable, as a later frame shows, and are neither stored nor acknowledged.
+    /// Returns the ranges that were durable, as a later frame or the tail shows, and are neither stored nor acknowledged.
     fn list_missing_segments(&self) -> Vec<SalvagedSegment> {
         let mut stored = BTreeMap::<ChainId, SequenceSet>::new();
         for frame in self.contents.files.values().flat_map(|file| &file.frames) {
@@ -61,6 +62,8 @@ impl SalvagedSpool {
         let mut segments = Vec::new();
         for (chain, stored) in stored {
             let durable_count = self.contents.durable_count.filter(|it| it.0 == chain).map_or(0, |it| it.1);
+            let tail = self.tail.as_ref().filter(|tail| tail.chain == chain);
+            let durable_count = durable_count.max(tail.map_or(0, |tail| tail.sequences.first));
             let last = stored.get_ranges().last().map_or(0, |range| range.last).max(durable_count.saturating_sub(1));
             let missing = SequenceSet::from_iter([SequenceRange::new(0, last)]).subtract(&stored);
             let unsaved = missing.subtract(&self.contents.saved_ranges.get_sequences(chain));
@@ -80,11 +83,7 @@ impl SalvagedSpool {
 
     /// Returns the entries after the last seal, as a segment without a seal.
     pub fn get_unsealed_tail(&self) -> Option<SalvagedSegment> {
-        let tail = self.contents.chain_state.as_ref()?.tail.as_ref()?;
-        Some(SalvagedSegment {
-            chain: tail.get_chain(),
-            sequences: tail.get_range().sequences,
-            bytes: self.contents.tail_bytes.clone(),
-        })
+        let tail = self.tail.as_ref()?;
+        Some(SalvagedSegment { chain: tail.chain, sequences: tail.sequences, bytes: Some(tail.get_bytes().clone()) })
     }
 }

@@ -26,8 +26,9 @@ from cbb.ros2.topic_reader import TopicReader
 DISCOVERY_INTERVAL_SECONDS = 0.1
 # In a longer interval a publisher can start and end unnoticed, or drop the node's subscription.
 MAX_DISCOVERY_INTERVAL_SECONDS = 2.0
-# If the node crashes, the robot is incomplete from its last request.
+# If the node crashes or hangs, the robot is incomplete from its last request.
 STATUS_INTERVAL_SECONDS = 0.5
+INPUT_TIMEOUT_SECONDS = STATUS_INTERVAL_SECONDS + MAX_DISCOVERY_INTERVAL_SECONDS
 STATUS_TIMEOUT_SECONDS = 0.05
 
 
@@ -175,6 +176,7 @@ def main() -> int:
         topic_recorder = TopicRecorder(node, recorder, arguments.topics, arguments.pose_topic)
         for topic in topic_recorder.topics:
             recorder.open_input(topic)
+        recorder.set_input_timeout(INPUT_TIMEOUT_SECONDS)
         topic_recorder.check_recorder()
         node.create_timer(
             STATUS_INTERVAL_SECONDS, topic_recorder.check_recorder, clock=create_steady_clock()

@@ -139,7 +139,7 @@ async fn clears_the_zone_only_if_the_lost_part_of_an_event_can_name_one() {
 }
 
 #[tokio::test]
-async fn client_states_an_age_before_its_socket_is_full() {
+async fn client_marks_its_requests_before_its_socket_is_full() {
     let workspace = crate::harness::Workspace::new();
     let listener = std::os::unix::net::UnixListener::bind(workspace.get_path("agent.sock")).unwrap();
     for payload_bytes in [0, 20_000] {
@@ -148,11 +148,31 @@ async fn client_states_an_age_before_its_socket_is_full() {
         (0..500).for_each(|_| _ = recorder.record(&event).unwrap());
         let (stream, _) = listener.accept().unwrap();
         drop(recorder);
-        // An age on the last line makes the agent declare the buffer of a client that is killed.
+        // That field on the last line makes the agent declare the buffer of a client that is killed.
         let last_line = BufReader::new(stream).lines().last().unwrap().unwrap();
-        assert!(last_line.contains("age_ms"), "payload_bytes={payload_bytes}");
+        assert!(last_line.contains(r#""queued":true"#), "payload_bytes={payload_bytes}");
         listener.accept().unwrap();
     }
+}
+
+#[tokio::test]
+async fn declares_the_buffer_of_an_ended_client_only_if_it_had_one() {
+    let cluster = start_cluster_with_cart().await;
+    let agent = start_socket_agent(&cluster).await;
+    let recorder = connect_recorder(&cluster);
+    for (fields, zone, expected_zone) in [(r#""age_ms": 20"#, "dock", "dock"), (r#""queued": true"#, "gate", "")] {
+        pause_agent(&agent).await;
+        let line = format!("{{\"type\": \"door\", \"zone\": \"{zone}\", {fields}}}\n");
+        UnixStream::connect(cluster.get_path("agent.sock")).unwrap().write_all(line.as_bytes()).unwrap();
+        send_signal(&agent, Signal::CONT);
+        for _ in 0..2 {
+            wait_for_reasons(&cluster, &[]).await;
+        }
+        // A declared loss clears the zone.
+        let status = recorder.execute_command(Command::Flush {}, TIMEOUT).unwrap();
+        assert_eq!((&*status.zone, status.refused_event_count), (expected_zone, 0));
+    }
+    stop_socket_agent(agent).await;
 }
 
 #[tokio::test]

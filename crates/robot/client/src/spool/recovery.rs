@@ -46,7 +46,6 @@ pub(crate) struct SpoolContents {
     pub chain_state: Option<ChainState>,
     /// The last entry that an intact frame header names, and its file.
     pub head: Option<(FileName, ChainHead)>,
-    pub tail_bytes: Option<Bytes>,
     pub next_file_number: u64,
     /// The intact frames of the last write, whose sync may not have succeeded.
     unconfirmed_frames: Vec<(FileName, Frame)>,
@@ -188,8 +187,7 @@ impl SpoolContents {
             Some((_, SystemEvent::Key { public_key })) => public_key.get_id(),
             _ => seal.key_id,
         };
-        let tail = read_tail(directory, &seal.body)?;
-        self.tail_bytes = tail.as_ref().map(|(segment, _)| segment.get_bytes().clone());
+        let tail = read_tail(directory, |segment, _| segment.previous_hash == seal.body.hash)?;
         let newest_segment = tail.as_ref().map_or(&decoded, |(_, tail)| tail);
         let last_entry = newest_segment.iter_entries().last().expect("a segment has an entry");
         let last_boot = u64::from(last_entry.header.boot);
@@ -204,6 +202,23 @@ impl SpoolContents {
             tail: tail.map(|(_, decoded)| decoded),
         });
         Ok(())
+    }
+
+    /// Returns the unsealed entries after the head, also if the segments that lead to them are damaged.
+    pub fn read_last_tail(&self, directory: &SpoolDirectory) -> Result<Option<Segment>, ClientError> {
+        let Some((name, head)) = self.head else {
+            return Ok(None);
+        };
+        let frames = self.files[&name].frames.iter().filter(|frame| frame.descriptor.chain == head.chain);
+        let head_boot = frames.map(|frame| frame.descriptor.boot).max();
+        // The tail of an earlier boot is of entries that a later boot did not continue.
+        let follows_hole = |segment: &Segment, decoded: &DecodedSegment| {
+            segment.chain == head.chain
+                && segment.sequences.first > head.sequence + 1
+                && Some(decoded.get_header(0).boot) >= head_boot
+        };
+        let tail = read_tail(directory, |it, decoded| it.previous_hash == head.hash || follows_hole(it, decoded))?;
+        Ok(tail.map(|(segment, _)| segment))
     }
 
     /// Whether segments that followed the last readable one can be lost.
@@ -247,10 +262,10 @@ impl SpoolContents {
     }
 }
 
-/// Returns the longer of the tail's copies that continue `last_seal`.
+/// Returns the longer of the tail's copies that `is_current` accepts.
 fn read_tail(
     directory: &SpoolDirectory,
-    last_seal: &SealBody,
+    is_current: impl Fn(&Segment, &DecodedSegment) -> bool,
 ) -> Result<Option<(Segment, DecodedSegment)>, ClientError> {
     let mut tails = Vec::new();
     for name in TAIL_FILE_NAMES {
@@ -261,7 +276,7 @@ fn read_tail(
             };
             read_frame(&*file, 0)?.map_or(Ok(None), |frame| frame.read_body(&*file))
         })?;
-        tails.extend(body.and_then(decode_segment).filter(|(segment, _)| segment.previous_hash == last_seal.hash));
+        tails.extend(body.and_then(decode_segment).filter(|(segment, decoded)| is_current(segment, decoded)));
     }
     Ok(tails.into_iter().max_by_key(|(segment, _)| segment.sequences.last))
 }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_client::{Arrival, Event, InputQueue, InputState, Omissions, RecordError, RobotOptions};
+use cbb_client::{Arrival, Event, InputQueue, InputState, Omissions, RecordError, Robot, RobotOptions};
 use cbb_format::limits::{MAX_CITATIONS, MAX_PAYLOAD_BYTES};
 use cbb_format::system::SystemEvent;
-use cbb_format::{Citation, NANOSECONDS_PER_SECOND, Token};
+use cbb_format::{Citation, NANOSECONDS_PER_SECOND, Pose, Token};
 use cbb_platform::Clock;
 use tokio::time::sleep;
 
@@ -165,6 +165,100 @@ async fn dates_an_event_back_or_declares_its_span() {
     assert!(
         matches!(entries[4].system_event, Some(SystemEvent::Loss { first_monotonic_time, .. }) if first_monotonic_time == loss_start)
     );
+}
+
+/// Returns the type and the zone of each entry that `record` adds to a robot that has run for 20 s.
+async fn list_recorded_entries(record: impl AsyncFnOnce(&Robot)) -> Vec<String> {
+    let cluster = FakeCluster::start().await;
+    let options = RobotOptions { heartbeat_interval_ms: 60_000, ..RobotOptions::default() };
+    let machine = TestRobot::enroll_with(&cluster, 1, options);
+    let robot = machine.start_paused();
+    sleep(20 * SECOND).await;
+    let start = robot.get_status().last_sequence as usize + 1;
+    record(&robot).await;
+    let end = robot.get_status().last_sequence as usize + 1;
+    robot.shutdown(SECOND).await.unwrap();
+    machine.drain().await;
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    let entries = entries[start..end].iter().filter(|it| !it.event_type.starts_with("cbb.loss:"));
+    entries.map(|it| format!("{} {}", it.event_type, it.zone).trim_end().into()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn declares_the_span_up_to_each_late_entry() {
+    let entries = list_recorded_entries(async |robot| {
+        for age in [2 * SECOND, 5 * SECOND] {
+            robot.record(&create_event(b"")).unwrap();
+            robot.record(&Event { event_type: "late", age, ..Event::default() }).unwrap();
+            sleep(4 * SECOND).await;
+        }
+    });
+    assert_eq!(entries.await, ["pose", "cbb.overflow", "late"].repeat(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_newest_zone_whichever_event_arrives_last() {
+    // Each case has the second event's source, and bounds on its age in milliseconds. The first is 1 s old.
+    for (source, ages_ms, expected_zone) in [
+        ("navigation", [2000, 2000], "dock"),
+        ("docking", [1200, 1200], "dock"),
+        ("navigation", [1500, 0], ""),
+        ("docking", [1500, 0], "aisle"),
+        ("navigation", [900, 900], "aisle"),
+    ] {
+        let entries = list_recorded_entries(async |robot| {
+            let event = Event { zone: Some("dock"), source: Some("docking"), age: SECOND, ..create_event(b"") };
+            robot.record(&event).unwrap();
+            let [earliest, latest] = ages_ms.map(|age_ms| robot.get_monotonic_time() - age_ms * 1_000_000);
+            let event = Event { event_type: "second", zone: Some("aisle"), source: Some(source), ..Event::default() };
+            robot.record_received(&event, Arrival { earliest, latest }, &mut Omissions::default()).unwrap();
+            assert_eq!(robot.get_status().zone, expected_zone, "source={source} ages_ms={ages_ms:?}");
+        });
+        assert!(entries.await.contains(&"second aisle".into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_no_zone_that_a_dropped_event_can_have_replaced() {
+    let entries = list_recorded_entries(async |robot| {
+        let seen = Event { event_type: "seen", observed: true, subjects: &["forklift".into()], ..Event::default() };
+        robot.record(&Event { zone: Some("yard"), ..seen }).unwrap();
+        robot.report_dropped_events(1, SECOND);
+        robot.record(&Event { zone: Some("aisle"), age: 2 * SECOND, ..create_event(b"") }).unwrap();
+        robot.record(&seen).unwrap();
+        robot.record(&Event { zone: Some("dock"), ..create_event(b"") }).unwrap();
+    });
+    assert_eq!(entries.await, ["seen yard", "cbb.overflow", "pose aisle", "cbb.heartbeat", "seen", "pose dock"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ends_the_validity_of_a_pose_or_a_retained_value_that_arrives_after_a_newer_one() {
+    let pose = Event { pose: Some(Pose::from_metres(1.0, 2.0, 0.0).unwrap()), ..create_event(b"") };
+    for event in [pose, Event { retained: true, ..create_event(b"") }] {
+        for (first_age, has_overflow) in [(SECOND, true), (3 * SECOND, false)] {
+            let entries = list_recorded_entries(async |robot| {
+                robot.record(&Event { age: first_age, ..event }).unwrap();
+                robot.record(&Event { event_type: "tick", ..Event::default() }).unwrap();
+                robot.record(&Event { age: 2 * SECOND, ..event }).unwrap();
+            });
+            assert_eq!(entries.await.last().unwrap(), if has_overflow { "cbb.overflow" } else { "pose" });
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn states_the_age_of_a_loss_that_began_before_the_monotonic_clock() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let robot = machine.start_paused();
+    sleep(SECOND).await;
+    let age = Duration::from_secs(4_u64.pow(14) + 1);
+    assert!(age.as_nanos() > 4 * u128::from(robot.get_monotonic_time()));
+    robot.report_dropped_events(0, age);
+    robot.shutdown(SECOND).await.unwrap();
+    machine.drain().await;
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    assert!(entries.iter().any(|entry| entry.event_type == format!("cbb.loss:{}", 4_u64.pow(15))));
 }
 
 /// Input that stays unread from a monotonic time on.

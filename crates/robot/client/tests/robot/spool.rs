@@ -299,6 +299,33 @@ async fn uploads_the_branch_of_a_restored_image_and_then_starts_a_new_chain() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn salvages_the_unsealed_tail_after_a_damaged_segment() {
+    let cluster = FakeCluster::start().await;
+    let options = RobotOptions { seal_interval_ms: 60_000, sync_tail: true, ..RobotOptions::default() };
+    let mut machine = TestRobot::enroll_with(&cluster, 1, RobotOptions { heartbeat_interval_ms: 60_000, ..options });
+    let robot = machine.start_paused();
+    sleep(SECOND).await;
+    let sealed = robot.record(&Event { urgent: true, ..create_event(b"the last sealed payload") }).unwrap();
+    sleep(SECOND).await;
+    let last_sequence = record_for(&robot, SECOND).await.pop().unwrap().0.sequence;
+    sleep(SECOND).await;
+    machine.cut_power(1);
+    drop(robot);
+    let open_spool = || SalvagedSpool::open(&machine.platform, get_robot_directory()).unwrap();
+    let segment = open_spool().iter_sealed_segments().last().unwrap().unwrap().bytes.unwrap();
+    for (path, _) in machine.disk.list_files() {
+        let bytes = machine.disk.read_file(&path).unwrap();
+        if let Some(offset) = bytes.windows(segment.len()).position(|it| it == segment) {
+            machine.disk.flip_bit(&path, (offset + segment.len() / 2) as u64);
+        }
+    }
+    let spool = open_spool();
+    let damaged = spool.iter_sealed_segments().last().unwrap().unwrap();
+    assert_eq!((damaged.sequences.last, damaged.bytes), (sealed.sequence, None));
+    assert_eq!(spool.get_unsealed_tail().map(|tail| tail.sequences.last), Some(last_sequence));
+}
+
+#[tokio::test(start_paused = true)]
 async fn salvages_the_unsealed_tail_without_keys_or_writes() {
     let cluster = FakeCluster::start().await;
     let options = RobotOptions {
