@@ -80,6 +80,9 @@ class Recorder:
     def open_input(self, name: str, timeout: float = 30.0) -> None:
         """Tell the agent that events are lost while this process, called `name`, is absent."""
 
+    def set_input_timeout(self, request_interval: float, timeout: float = 30.0) -> None:
+        """Make the robot incomplete whenever this recorder is silent for `request_interval`."""
+
     def close_input(self, timeout: float = 30.0) -> None:
         """End the input. Unless it is opened again, the robot stays covered without it."""
 
