@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cbb_control_state::Robot;
 use cbb_evidence::{DefectRecord, EvidenceError, EvidenceSegment};
-use cbb_format::{CitationDigest, NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags};
+use cbb_format::{CitationDigest, NodeId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags};
 use cbb_platform::Platform;
 use cbb_replica::Replica;
 use cbb_spill::retain_bytes;
@@ -30,7 +31,7 @@ pub(crate) struct Fetched {
     pub(crate) citations: Vec<CitationDigest>,
     pub(crate) tombstones: Vec<StoredRecord>,
     pub(crate) has_expired_payloads: bool,
-    /// The ranges that no replica served.
+    /// The ranges that no replica served, or whose key the registry lacks.
     pub(crate) unreadable: Vec<DefectRecord>,
     /// Whether a quorum answered the index lookup, and the registry has every chain that it holds.
     pub(crate) is_confirmed: bool,
@@ -55,6 +56,21 @@ pub(crate) struct Fetcher {
     pub(crate) stats: Arc<QueryStats>,
     /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
     pub(crate) is_last_attempt: bool,
+}
+
+fn has_unregistered_key(robot: &Robot, record: &StoredRecord) -> bool {
+    let segment = Segment::parse(record.segment.clone());
+    segment.is_ok_and(|segment| segment.seals.iter().any(|seal| robot.get_key(seal.key_id).is_none()))
+}
+
+fn merge_adjacent_defects(defects: &mut Vec<DefectRecord>) {
+    defects.dedup_by(|next, run| {
+        let is_adjacent = next.chain == run.chain && run.last_sequence.checked_add(1) == Some(next.first_sequence);
+        if is_adjacent {
+            run.last_sequence = next.last_sequence;
+        }
+        is_adjacent
+    });
 }
 
 impl Fetcher {
@@ -106,6 +122,11 @@ impl Fetcher {
                 let is_saved = portion.is_saved || can_repair;
                 tombstones.extend(page.records.iter().filter(|record| record.is_tombstone()).cloned());
                 for record in page.records.iter().filter(|record| !record.is_tombstone()) {
+                    // A restore can have lost the key and each entry that introduces it, and no retry helps then.
+                    if self.is_last_attempt && has_unregistered_key(&plan.robot, record) {
+                        unreadable.push(describe_unreadable(stream.chain, record.get_summary().range.sequences));
+                        continue;
+                    }
                     citations.extend(record.metadata.iter_citation_digests());
                     has_expired_payloads |= record.get_summary().flags.intersects(SummaryFlags::REDACTED);
                     revoked.extend(revocations.find_defect(record));
@@ -116,13 +137,8 @@ impl Fetcher {
                 parts.push(page.remainder);
             }
         }
-        revoked.dedup_by(|next, run| {
-            let is_adjacent = (next.chain, next.first_sequence) == (run.chain, run.last_sequence + 1);
-            if is_adjacent {
-                run.last_sequence = next.last_sequence;
-            }
-            is_adjacent
-        });
+        merge_adjacent_defects(&mut revoked);
+        merge_adjacent_defects(&mut unreadable);
         let is_available = is_confirmed && unreadable.is_empty() && !plan.omissions.has_unreadable();
         let segments = segments.into_values().collect();
         Ok(Fetched {

@@ -123,7 +123,10 @@ impl Planner {
             let proofs = self.take_proofs(&mut robots, &replica_sets, is_quorum).await;
             for (((robot, need), streams), presence) in std::mem::take(&mut needs).into_iter().zip(robots).zip(proofs) {
                 let has_entries = |views: &StreamViews| views.iter_searches().any(|search| !search.is_absence);
-                if presence.is_some() {
+                let is_registered = |seal: &cbb_format::Seal| robot.get_key(seal.key_id).is_some();
+                if presence.as_ref().is_some_and(|proof| !proof.iter_seals().all(is_registered)) {
+                    needs.push((robot, Need::Window { accepts_seals: false }));
+                } else if presence.is_some() {
                     plans.push(RobotPlan { presence, ..RobotPlan::new(robot, is_quorum) });
                 } else if !streams.iter().all(|(_, views)| views.is_searched()) {
                     needs.push((robot, need));

@@ -110,6 +110,49 @@ async fn robot_continues_after_a_restore_that_lost_its_chain_and_key() {
 }
 
 #[tokio::test]
+async fn records_of_a_key_that_a_restore_lost_make_only_their_robot_incomplete() {
+    let cluster = start_cluster(3).await;
+    enroll_robot(&cluster, "gate").await;
+    cluster.run("backup --output old-backup").await.assert_success();
+    run_boot(&cluster, "", &[ROTATE]).await;
+    cluster.run("backup --output backup").await.assert_success();
+    for index in 0..3 {
+        destroy_node(&cluster, index).await;
+    }
+    restore_cluster(&cluster).await;
+    let mut cart = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    cart.save_event(json!({"type": "park", "zone": "yard"})).await;
+    let start = jiff::Timestamp::now();
+    run_agent(&cluster, "gate", "", r#"{"type": "open", "zone": "dock"}"#).await.assert_success();
+    let selection = format!("--site plant --from {start} --to {}", jiff::Timestamp::now());
+    cart.save_event(json!({"type": "drive"})).await;
+    cart.finish().await;
+    // The stores now have records of the new key, and neither its entry nor a control state that knows it.
+    cluster.nodes.stop().await.unwrap();
+    for index in 0..3 {
+        std::fs::remove_dir_all(cluster.nodes.get_node_config(index).get_control_directory()).unwrap();
+    }
+    std::fs::rename(cluster.get_path("old-backup"), cluster.get_path("backup")).unwrap();
+    restore_cluster(&cluster).await;
+
+    run_agent(&cluster, "gate", "", r#"{"type": "close", "zone": "dock"}"#).await.assert_success();
+    for options in ["", "--zone dock", "--type open"] {
+        let answer = cluster.run(&format!("query {selection} {options} --format json")).await.parse_json();
+        assert!(list_field(&answer["events"], "type").contains(&"open"), "{options}: {answer}");
+        assert!(list_field(&answer["incomplete"], "robot").contains(&"cart"), "{options}: {answer}");
+    }
+    cluster.run(&format!("search {selection}")).await.assert_success();
+    cluster.run(&format!("export {selection} --output bundle")).await.assert_success();
+    let mut cart = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    cart.save_event(json!({"type": "later"})).await;
+    cart.finish().await;
+    wait_until("the robot has introduced its key again", async || {
+        list_field(&query_events(&cluster).await, "type").contains(&"drive").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn salvage_and_upload_continue_after_a_lost_key_entry() {
     let cluster = start_cluster(3).await;
     lose_boot(&cluster, &[ROTATE], &["first", ROTATE, "second"]).await;
