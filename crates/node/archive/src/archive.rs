@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cbb_format::{FormatError, RobotId, ShardId, StoredRecord, Timestamp};
+use cbb_format::{FormatError, RobotId, SequenceRange, ShardId, StoredRecord, StreamKey, Timestamp};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_storage::cold::{ColdError, ColdTier, Extent, ObjectName};
 use cbb_storage::{DamageReport, ScrubProgress, Store, StoreError};
@@ -16,8 +16,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::catalog::{ExtentId, get_extent_id};
 use crate::garbage::CollectedCatalogs;
 use crate::identity::monitor_identity;
+use crate::losses::follow_losses;
 use crate::objects::Objects;
 use crate::pass::Pass;
 use crate::repair::RecentRepairs;
@@ -104,6 +106,8 @@ pub(crate) struct Context {
     pub codec: BlockCodec,
     pub import_lock: tokio::sync::Mutex<()>,
     pub recent_repairs: tokio::sync::Mutex<RecentRepairs>,
+    /// The extents that a reported loss overlaps, and whose root has been read since their last damage.
+    pub intact_extents: Mutex<BTreeSet<ExtentId>>,
     pub adoption_lock: tokio::sync::Mutex<()>,
     pub collected_catalogs: CollectedCatalogs,
     /// Shared from logging an expiry until its catalogue entry is written.
@@ -135,7 +139,12 @@ impl ColdTier for Context {
     }
 
     async fn handle_damage(&self, extent: &Extent, reason: String) -> DamageReport {
+        self.intact_extents.lock().remove(&get_extent_id(extent));
         self.report_repair(&extent.object, reason, self.repair_object(extent).await)
+    }
+
+    async fn drop_destroyed_extents(&self, stream: StreamKey, sequences: SequenceRange) -> Result<(), StoreError> {
+        Ok(self.declare_losses(&[(stream, [sequences].into_iter().collect())].into()).await?)
     }
 
     fn has_imported_catalog(&self) -> bool {
@@ -290,6 +299,7 @@ impl Archive {
             options,
             import_lock: Default::default(),
             recent_repairs: Default::default(),
+            intact_extents: Mutex::default(),
             adoption_lock: Default::default(),
             collected_catalogs: Default::default(),
             expiry_lock: Default::default(),
@@ -309,6 +319,9 @@ impl Archive {
         let tasks = Arc::new(TaskGroup::default());
         tasks.spawn(run_schedule(context.clone()));
         tasks.spawn(monitor_identity(context.clone()));
+        if context.is_shared {
+            tasks.spawn(follow_losses(context.clone()));
+        }
         Ok(Self { context, tasks })
     }
 

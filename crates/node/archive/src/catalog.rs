@@ -215,7 +215,7 @@ impl Context {
     }
 
     /// Returns the batch of `extents`, without those that are `replaced` and deleted. It also skips those that
-    /// would replace this node's copy by a missing object, and notes them in `position`.
+    /// would replace this node's copy by a missing object, or are lost, and notes them in `position`.
     async fn create_batch(
         &self,
         mut extents: Vec<Extent>,
@@ -236,12 +236,18 @@ impl Context {
         let checks: Vec<_> = objects.into_iter().map(find_missing).collect();
         let missing: Vec<_> = stream::iter(checks).buffered(MAX_CONCURRENT_READS).try_collect().await?;
         let missing: BTreeSet<_> = missing.into_iter().flatten().collect();
-        for extent in extents.extract_if(.., |extent| missing.contains(&extent.object.path)) {
+        let needed = extents
+            .iter()
+            .filter(|extent| !replaced.contains(&get_extent_id(extent)) && !self.store.is_extent_superseded(extent));
+        let lost = self.select_lost_extents(needed.collect()).await?;
+        let is_skipped =
+            |extent: &mut Extent| missing.contains(&extent.object.path) || lost.contains(&get_extent_id(extent));
+        for extent in extents.extract_if(.., is_skipped) {
             if !replaced.contains(&get_extent_id(&extent)) {
                 position.skipped_generation = position.skipped_generation.max(extent.generation);
             }
         }
-        Ok(ImportBatch { extents, replaced: replaced.clone(), checked_robots: Vec::new() })
+        Ok(ImportBatch { extents, replaced: replaced.clone(), ..ImportBatch::default() })
     }
 
     /// Imports the new entries of this node's shards, and all entries of those with `restarted_robots`.
@@ -319,6 +325,18 @@ impl Context {
         if !batch.extents.is_empty() || !batch.checked_robots.is_empty() || bytes != checkpoint.position {
             self.store.import_extents(batch, checkpoint.advance(bytes)).await?;
         }
-        completeness
+        completeness?;
+        let lost = self.list_lost_extents().await?;
+        if !lost.is_empty() {
+            position.skipped_generation =
+                lost.iter().map(|it| it.generation).fold(position.skipped_generation, u32::max);
+            let batch = ImportBatch {
+                lost: lost.iter().map(get_extent_id).collect(),
+                checked_robots: lost.iter().map(|extent| extent.summary.stream.robot).collect(),
+                ..ImportBatch::default()
+            };
+            self.store.import_extents(batch, checkpoint.advance(Some(encode(&position)))).await?;
+        }
+        Ok(())
     }
 }

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use cbb_format::{Hash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval, Timestamp};
 use cbb_storage::DamageReport;
 
-use crate::{ArchiveError, ExpiryCounts, RetentionPlan};
+use crate::{ArchiveError, ExpiryCounts, RetentionPlan, StreamSequences};
 
 /// A shard of which this node is a replica.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -84,6 +84,12 @@ pub trait Cluster: Send + Sync {
 
     /// Logs `batch` before it takes effect. It must fail if a rule or hold has changed since the plan.
     async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String>;
+
+    /// Returns the entries of this node's shards of which the loss has been reported.
+    fn list_losses(&self) -> StreamSequences;
+
+    /// Reports that every copy of `sequences` is destroyed, and returns once `list_losses` has all that it admits.
+    async fn report_losses(&self, sequences: StreamSequences) -> Result<(), ArchiveError>;
 
     /// Reports damage in the shared archive.
     fn report_damage(&self, report: DamageReport);

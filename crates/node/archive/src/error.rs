@@ -23,6 +23,8 @@ pub enum ArchiveError {
     /// No record is archived or deleted while a restore could not tell whose it is.
     #[error("the control state was not archived: {0}")]
     ControlState(String),
+    #[error("the loss of an object was not recorded: {0}")]
+    Loss(String),
     #[error("the work was cancelled after {timeout:?} without progress: {cause}")]
     Stalled { timeout: std::time::Duration, cause: String },
     #[error(transparent)]

@@ -7,6 +7,7 @@ use cbb_storage::{DamageKind, DamageReport, ScrubProgress};
 
 use crate::archive::Context;
 use crate::catalog::get_extent_id;
+use crate::losses::collect_sequences;
 use crate::objects::{get_parity_path, get_shard_prefix};
 use crate::{ArchiveError, ShardView};
 
@@ -135,7 +136,12 @@ impl Context {
             progress.total_bytes += extents.iter().map(|extent| extent.byte_count).sum::<u64>();
         }
         for shard in &written_shards {
-            self.scrub_objects(&self.list_shard_extents(shard).await?, progress, &mut report_progress).await?;
+            let mut extents = self.list_shard_extents(shard).await?;
+            self.scrub_objects(&extents, progress, &mut report_progress).await?;
+            let damaged = progress.damage.iter().filter(|report| report.kind == DamageKind::Archive);
+            let damaged = BTreeSet::from_iter(damaged.map(|report| &report.path));
+            extents.retain(|extent| damaged.contains(&extent.object.path));
+            self.declare_losses(&collect_sequences(&extents)).await?;
         }
         Ok(())
     }

@@ -339,11 +339,18 @@ pub(crate) async fn decide_branch<T>(
                 Ok(apply(slot, stream, decision, queued))
             })
         });
-        let missing = match result {
+        let missing: MissingComparison = match result {
             Ok(output) => return Ok((output, tickets)),
             Err(missing) => missing,
         };
         if last_missing.replace(missing) == Some(missing) {
+            // The record may be the last copy of what a damaged object had.
+            let is_archived = || reader.get_archived_sequences(&summary.stream).contains(missing.sequence);
+            if matches!(candidate, Candidate::Record(_)) && is_archived() {
+                reader.drop_destroyed_extents(summary.stream, summary.range.sequences).await?;
+                comparisons.extend(is_archived().then_some(((missing.branch, missing.sequence), Agreement::Unknown)));
+                continue;
+            }
             let reason = format!("no readable record of {:?} has {missing:?}", summary.stream);
             return Err(StoreError::Corrupt { reason });
         }

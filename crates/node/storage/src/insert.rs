@@ -1,6 +1,6 @@
 //! Admits records, checks them against the held ranges and queues them for writing.
 
-use cbb_format::StoredRecord;
+use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamKey};
 use cbb_platform::{WorkClass, inherit_class};
 use futures::{StreamExt, stream};
 
@@ -93,7 +93,7 @@ pub(crate) fn insert_records(
     let tables = reader.tables.clone();
     let submission = admit_insert(&tables, priority).map(|()| {
         // The records that cannot be decided from memory, with their indexes in the insert.
-        let (mut deferred, mut awaits_original) = (Vec::new(), false);
+        let (mut deferred, mut awaits_original, mut duplicates) = (Vec::new(), false, Vec::new());
         let (outcomes, mut tickets) = tables.queues.submit(priority, |queued| {
             queued.reserve_exact(records.len());
             Vec::from_iter(records.into_iter().enumerate().map(|(index, record)| {
@@ -101,6 +101,7 @@ pub(crate) fn insert_records(
                 tables.streams.update_stream(&key, |slot, stream| {
                     match choose_branch(&stream.accepted, &range, &InteriorComparisons::default()) {
                         Ok(decision) if decision.conflict.is_none() => {
+                            duplicates.extend(decision.is_duplicate.then_some((key, range.sequences)));
                             apply_decision((slot, stream), record, decision, queued, &mut awaits_original)
                         }
                         _ => {
@@ -120,20 +121,39 @@ pub(crate) fn insert_records(
             let class = if priority == Priority::Live { WorkClass::Disk } else { WorkClass::Read };
             reader.disk.run_detached(inherit_class(class, insert))
         });
-        (outcomes, tickets, deferred)
+        duplicates.retain(|(key, sequences)| reader.get_archived_sequences(key).overlaps(*sequences));
+        let archived = (!duplicates.is_empty()).then(|| Box::pin(confirm_archived(reader.clone(), duplicates)));
+        (outcomes, tickets, deferred, archived)
     });
     async move {
-        let (mut outcomes, tickets, deferred) = submission?;
+        let (mut outcomes, tickets, deferred, archived) = submission?;
         if let Some(deferred) = deferred {
             for (index, outcome) in deferred.await? {
                 outcomes[index] = outcome;
             }
+        }
+        if let Some(archived) = archived {
+            archived.await?;
         }
         let duplicate_count = outcomes.iter().filter(|outcome| **outcome == InsertOutcome::Duplicate).count();
         tables.disk.counters.duplicate_records.add(duplicate_count as u64);
         tables.queues.wait_for_tickets(&tables.disk, tickets).await?;
         Ok(outcomes)
     }
+}
+
+/// Fails if an extent that makes records `duplicates` by its end hash is destroyed, so that they are sent again.
+async fn confirm_archived(reader: Reader, duplicates: Vec<(StreamKey, SequenceRange)>) -> Result<(), StoreError> {
+    for (stream, sequences) in duplicates {
+        let before = SequenceSet::from_iter([sequences]).intersect(&reader.get_archived_sequences(&stream));
+        // An outage of the archive shows no loss, and must not stop uploads.
+        let _ = reader.drop_destroyed_extents(stream, sequences).await;
+        if before.is_empty() || !before.subtract(&reader.get_archived_sequences(&stream)).is_empty() {
+            let reason = format!("the archived copy of sequences {sequences} is destroyed; send them again");
+            return Err(StoreError::Archive { reason });
+        }
+    }
+    Ok(())
 }
 
 /// Decides and queues a record whose comparison needs interior hashes, or that is a fork.

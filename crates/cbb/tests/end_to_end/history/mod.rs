@@ -7,6 +7,7 @@ mod faulty_proxy;
 mod formats;
 mod holds;
 mod identity;
+mod losses;
 mod orphans;
 mod restore;
 mod retention;

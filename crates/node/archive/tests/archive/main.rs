@@ -4,6 +4,7 @@ mod bad_sectors;
 mod codec;
 mod forks;
 mod lagging_import;
+mod losses;
 mod passes;
 mod retention;
 mod single_node;

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use cbb_archive::{Archive, ArchiveError, ArchiveOptions, Backend, Cluster, ExpiryBatch, RetentionPlan, ShardView};
+use cbb_archive::{
+    Archive, ArchiveError, ArchiveOptions, Backend, Cluster, ExpiryBatch, RetentionPlan, ShardView, StreamSequences,
+};
 use cbb_format::{RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval, Timestamp};
 use cbb_platform::Platform;
 use cbb_storage::testing::DIGEST_SECRET;
@@ -25,6 +27,7 @@ pub struct SingleShard {
     pub confirmed_time: Arc<OnceLock<Timestamp>>,
     /// The objects that the indexes of other nodes refer to.
     pub peer_objects: Arc<parking_lot::Mutex<BTreeSet<u64>>>,
+    pub losses: Arc<parking_lot::Mutex<StreamSequences>>,
     /// Planning a pass never ends while this is locked.
     pub registry_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -72,6 +75,15 @@ impl Cluster for SingleShard {
     }
 
     async fn record_expiry(&self, _: ExpiryBatch) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn list_losses(&self) -> StreamSequences {
+        self.losses.lock().clone()
+    }
+
+    async fn report_losses(&self, sequences: StreamSequences) -> Result<(), ArchiveError> {
+        self.losses.lock().extend(sequences);
         Ok(())
     }
 

@@ -5,11 +5,14 @@ mod hold_check;
 mod holds;
 mod indexed_objects;
 pub mod jobs;
+mod losses;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 
-use cbb_archive::{Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, RetentionPlan, ShardView};
+use cbb_archive::{
+    Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, RetentionPlan, ShardView, StreamSequences,
+};
 use cbb_consensus::Control;
 use cbb_control_state::{Command, ControlState, Expiry, RetentionChange, RetentionCommand};
 use cbb_format::codec::compute_checksum;
@@ -183,6 +186,14 @@ impl Cluster for NodeCluster {
         };
         let command = Command::Retention(RetentionCommand::RecordExpiry(expiry));
         self.control.propose(command).await.map(drop).map_err(|error| error.to_string())
+    }
+
+    fn list_losses(&self) -> StreamSequences {
+        losses::list_losses(&self.control)
+    }
+
+    async fn report_losses(&self, sequences: StreamSequences) -> Result<(), ArchiveError> {
+        losses::report_losses(&*self.get_node().map_err(ArchiveError::Loss)?, sequences).await
     }
 
     fn report_damage(&self, report: DamageReport) {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags};
 
-use super::ColdError;
 use super::object::ExtentId;
+use super::{ColdError, ImportBatch};
 use crate::StoreError;
 use crate::branching::{Agreement, InteriorComparisons, choose_branch, compare_expired, compute_hashes, get_end_hash};
 use crate::index::{Entry, Node, Search};
@@ -132,12 +132,12 @@ impl Branches<'_> {
     }
 }
 
-/// Assigns branches to the indexed extents of `stream` and to `candidates`. `replaced` is as in the catalogue.
+/// Assigns branches to the indexed extents of `stream` and to `candidates`.
 pub(super) async fn assign_branches(
     reader: &Reader,
     stream: StreamKey,
     candidates: &[Entry],
-    replaced: &BTreeSet<ExtentId>,
+    ImportBatch { replaced, lost, .. }: &ImportBatch,
 ) -> Result<Assignment, StoreError> {
     let collect = |search: &mut Search<'_>| {
         search.reads_extents = false;
@@ -163,7 +163,7 @@ pub(super) async fn assign_branches(
             }
         }
     }
-    let mut extents = Vec::from_iter(extents);
+    let mut extents = Vec::from_iter(extents.into_iter().filter(|(id, _)| !lost.contains(id)));
     extents.sort_by_key(|(id, (entry, is_indexed))| {
         (replaced.contains(id), Reverse(get_layer(entry).generation), !is_indexed, Reverse(entry.get_sequences().last))
     });

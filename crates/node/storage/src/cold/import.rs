@@ -31,6 +31,8 @@ pub struct ImportBatch {
     pub extents: Vec<Extent>,
     /// The extents that the catalogue declares as replaced.
     pub replaced: BTreeSet<ExtentId>,
+    /// Indexed extents of `checked_robots` that are destroyed, and leave the index.
+    pub lost: BTreeSet<ExtentId>,
     /// The robots whose indexed extents are compared with each other and with `replaced`.
     pub checked_robots: Vec<RobotId>,
 }
@@ -92,7 +94,7 @@ async fn reassign_extents(
     reader: &Reader,
     stream: StreamKey,
     candidates: &[Entry],
-    replaced: &BTreeSet<ExtentId>,
+    batch: &ImportBatch,
     import: &mut StreamImport,
 ) -> Result<StreamRanges, StoreError> {
     let streams = &reader.tables.streams;
@@ -100,7 +102,7 @@ async fn reassign_extents(
     for _ in 0..MAX_ATTEMPTS {
         let accepted = streams.update_stream(&stream, |_, held| held.accepted.clone());
         reader.tables.wait_for_queued_records().await?;
-        let assignment = assign_branches(reader, stream, candidates, replaced).await?;
+        let assignment = assign_branches(reader, stream, candidates, batch).await?;
         let is_accepted = streams.update_stream(&stream, |_, held| {
             let is_current = !assignment.touches_new_records(&accepted, &held.accepted);
             for entry in assignment.added.iter().filter(|_| is_current) {
@@ -122,13 +124,13 @@ async fn prepare_stream(
     reader: &Reader,
     stream: StreamKey,
     (candidates, is_checked): (Vec<Entry>, bool),
-    replaced: &BTreeSet<ExtentId>,
+    batch: &ImportBatch,
     import: &mut StreamImport,
 ) -> Result<(), StoreError> {
     let ranges = if is_checked { None } else { append_extents(reader, stream, &candidates, import).await? };
     let ranges = match ranges {
         Some(ranges) => ranges,
-        None => reassign_extents(reader, stream, &candidates, replaced, import).await?,
+        None => reassign_extents(reader, stream, &candidates, batch, import).await?,
     };
     let sequences = import.entries.iter().map(Entry::get_sequences);
     let Some(hull) = sequences
@@ -230,10 +232,11 @@ async fn commit_import(
 
 pub(super) async fn import_extents(
     reader: Reader,
-    ImportBatch { extents, replaced, checked_robots }: ImportBatch,
+    mut batch: ImportBatch,
     checkpoint: ImportCheckpoint,
 ) -> Result<(), StoreError> {
     let _rewrite_lock = reader.tables.rewrite_lock.lock().await;
+    let extents = std::mem::take(&mut batch.extents);
     if !extents.is_empty() {
         // Garbage is counted in indexed files only.
         reader.tables.flush().await?;
@@ -243,16 +246,16 @@ pub(super) async fn import_extents(
     for extent in extents {
         groups.entry(extent.summary.stream).or_default().0.push(extent.to_entry(0, id));
     }
-    let checked_robots = BTreeSet::from_iter(checked_robots);
+    let checked_robots = BTreeSet::from_iter(&batch.checked_robots);
     for (stream, ranges) in &reader.tables.streams.get_catalog().manifest.streams {
         if checked_robots.contains(&stream.robot) && ranges.iter().any(|(layer, _)| layer.generation > 0) {
             groups.entry(*stream).or_default().1 = true;
         }
     }
-    let (reader, replaced) = (&reader, &replaced);
+    let (reader, batch) = (&reader, &batch);
     let prepare = |(stream, group)| async move {
         let mut import = StreamImport::default();
-        let result = prepare_stream(reader, stream, group, replaced, &mut import).await;
+        let result = prepare_stream(reader, stream, group, batch, &mut import).await;
         (import, result)
     };
     let prepared = stream::iter(groups).map(prepare).buffered(MAX_CONCURRENT_STREAMS);

@@ -24,7 +24,30 @@ pub use tier::{ColdError, ColdTier, ImportCheckpoint, ObjectName};
 
 use crate::index::{Node, Order, Search};
 use crate::ranges::Layer;
+use crate::reader::Reader;
 use crate::{DamageReport, RecordPage, Store, StoreError};
+
+impl Reader {
+    /// As [`Store::get_archived_sequences`].
+    pub fn get_archived_sequences(&self, stream: &StreamKey) -> SequenceSet {
+        if !self.cold.has_shared_tier() {
+            return SequenceSet::default();
+        }
+        let catalog = self.tables.streams.get_catalog();
+        catalog
+            .manifest
+            .streams
+            .get(stream)
+            .map(|it| it.list_sequences(|layer| layer.generation > 0))
+            .unwrap_or_default()
+    }
+
+    /// As [`ColdTier::drop_destroyed_extents`].
+    pub async fn drop_destroyed_extents(&self, stream: StreamKey, sequences: SequenceRange) -> Result<(), StoreError> {
+        let tier = self.cold.get_tier()?;
+        self.disk.run_detached(async move { tier.drop_destroyed_extents(stream, sequences).await }).await
+    }
+}
 
 impl Store {
     /// Connects the cold tier. Only the first call has an effect.
@@ -34,14 +57,7 @@ impl Store {
 
     /// Returns the sequences of `stream` that other replicas can import from the archive.
     pub fn get_archived_sequences(&self, stream: &StreamKey) -> SequenceSet {
-        if !self.reader.cold.has_shared_tier() {
-            return SequenceSet::default();
-        }
-        let catalog = self.reader.tables.streams.get_catalog();
-        (catalog.manifest.streams.get(stream).iter().flat_map(|ranges| ranges.iter()))
-            .filter(|(layer, _)| layer.generation > 0)
-            .map(|(_, range)| range.sequences)
-            .collect()
+        self.reader.get_archived_sequences(stream)
     }
 
     /// Whether this store needs data of a lower generation within the range of `extent`, on any branch.
@@ -184,6 +200,11 @@ impl Store {
     /// Rereads and verifies every page and block of `extent`, and handles damage as a read would.
     pub async fn scrub_extent(&self, extent: &Extent) -> Result<Option<DamageReport>, StoreError> {
         self.reader.scrub_extent(extent).await
+    }
+
+    /// Reads the root of `extent`, without which none of its records can be found. It handles no damage.
+    pub async fn verify_extent_root(&self, extent: &Extent) -> Result<(), ColdError> {
+        self.reader.cold.fetch_page(&extent.to_entry(0, Default::default())).await.map(drop)
     }
 
     /// Verifies every page and block of `extent` in `object`, which is a candidate for its object's bytes.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cbb_format::{FormatError, RobotId, StoredRecord};
+use cbb_format::{FormatError, RobotId, SequenceRange, StoredRecord, StreamKey};
 use serde::{Deserialize, Serialize};
 
 use super::Extent;
@@ -77,6 +77,11 @@ pub trait ColdTier: Send + Sync {
 
     /// Tries to repair the shared object of `extent`, and reports the result.
     async fn handle_damage(&self, extent: &Extent, reason: String) -> DamageReport;
+
+    /// Removes from the store the shared extents that overlap `sequences` and of which no record is readable any more.
+    async fn drop_destroyed_extents(&self, _stream: StreamKey, _sequences: SequenceRange) -> Result<(), StoreError> {
+        Ok(())
+    }
 
     /// Whether the store has a position in the catalogue that is still valid.
     fn has_imported_catalog(&self) -> bool;

@@ -1,0 +1,49 @@
+//! The `recorder_loss` findings by which the replicas agree to give up a destroyed extent.
+
+use cbb_archive::{ArchiveError, StreamSequences};
+use cbb_consensus::Control;
+use cbb_control_state::Command;
+use cbb_format::{Finding, FindingKind, StreamClass, StreamKey};
+
+use crate::Node;
+
+/// As [`cbb_archive::Cluster::list_losses`].
+pub(super) fn list_losses(control: &Control) -> StreamSequences {
+    let (state, mut losses) = (control.get_state(), StreamSequences::new());
+    for shard in state.shards.iter_node(control.get_node_id()) {
+        for robot in state.robots.iter_shard(shard.id).map(|robot| robot.id) {
+            let findings = state.findings.iter_robot_revisions(robot).map(|record| &record.finding);
+            let findings = findings.filter(|finding| finding.kind == FindingKind::RecorderLoss);
+            for (chain, sequences) in findings.filter_map(|finding| finding.chain.zip(finding.sequences)) {
+                for class in [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed] {
+                    losses.entry(StreamKey { robot, chain, class }).or_default().insert(sequences);
+                }
+            }
+        }
+    }
+    losses
+}
+
+/// As [`cbb_archive::Cluster::report_losses`].
+pub(super) async fn report_losses(node: &Node, sequences: StreamSequences) -> Result<(), ArchiveError> {
+    let (state, mut commands) = (node.control.get_state(), Vec::new());
+    // A recorder's chain has no other copy, and would fork if it continued from an earlier end.
+    let is_robot = |stream: &StreamKey| state.robots.get(stream.robot).is_some_and(|robot| !robot.is_recorder);
+    for (stream, set) in sequences.iter().filter(|(stream, _)| is_robot(stream)) {
+        for &range in set.get_ranges() {
+            let detail = "the archive's object with these entries is destroyed".to_owned();
+            let finding = Finding {
+                robot: Some(stream.robot),
+                chain: Some(stream.chain),
+                sequences: Some(range),
+                ..Finding::new(FindingKind::RecorderLoss, node.id, node.get_wall_time(), detail)
+            };
+            commands.push(Command::ReportFinding(Box::new(finding)));
+        }
+    }
+    for chunk in commands.chunks(256) {
+        let failure = node.control.propose_all(chunk.to_vec()).await.into_iter().find_map(Result::err);
+        failure.map_or(Ok(()), |error| Err(ArchiveError::Loss(error.to_string())))?;
+    }
+    Ok(())
+}
