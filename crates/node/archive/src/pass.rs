@@ -19,6 +19,8 @@ use crate::{ArchiveError, ExpiryCounts, RetentionPlan, ShardView};
 
 /// A leaf is one segment, or up to 2.5 s of them. This covers 100,000 entries a second.
 const MAX_LEAF_ENTRIES: u64 = 1 << 18;
+/// The branches of a fork overlap each other without end, but each of their records is a leaf.
+const MAX_OVERLAPPING_RECORDS: usize = 8;
 
 /// What a pass does.
 #[derive(Debug, Clone)]
@@ -220,11 +222,27 @@ impl Context {
             let mut records = self.store.read_summaries(&stream, block.range.sequences).await?;
             records.retain(|record| has_kept_entry(record) && !record.flags.intersects(SummaryFlags::EXPIRED));
             for record in records {
-                let leaves = self.cluster.list_leaf_sequences(stream, record.range.sequences, record.received_at).await;
-                leaves.map_err(ArchiveError::Retention)?.get_ranges().iter().for_each(|range| needed.insert(*range));
+                self.add_proof_sequences(record, &mut needed).await?;
             }
         }
         Ok(needed.intersect(&SequenceSet::from_iter([sequences])))
+    }
+
+    /// Adds the leaves of the kept `record` to `needed`. A record that was sent again with later entries stays if it
+    /// overlaps them, and so needs its own leaves.
+    pub async fn add_proof_sequences(&self, mut record: Summary, needed: &mut SequenceSet) -> Result<(), ArchiveError> {
+        let stream = record.stream;
+        for _ in 0..MAX_OVERLAPPING_RECORDS {
+            let leaves = self.cluster.list_leaf_sequences(stream, record.range.sequences, record.received_at).await;
+            let leaves = leaves.map_err(ArchiveError::Retention)?;
+            leaves.get_ranges().iter().for_each(|range| needed.insert(*range));
+            let Some(end) = leaves.get_ranges().last().map(|range| range.last) else { break };
+            let mut records = self.store.read_summaries(&stream, SequenceRange::new(end, end)).await?;
+            records.retain(|it| it.range.sequences.last > end && !it.flags.intersects(SummaryFlags::EXPIRED));
+            let Some(longest) = records.into_iter().max_by_key(|it| it.range.sequences.last) else { break };
+            record = longest;
+        }
+        Ok(())
     }
 
     /// Returns the tombstone of a whole extent, with the first and the last anchor from its index.

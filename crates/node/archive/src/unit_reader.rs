@@ -108,8 +108,7 @@ impl Context {
         let cutoff = unit.plan.as_ref().map_or(Timestamp::MIN, |plan| plan.plan.get_earliest_cutoff());
         let received_at = record.get_summary().received_at;
         if (cutoff..Timestamp::MAX).contains(&received_at) && successor.get_summary().received_at < cutoff {
-            let leaves = self.cluster.list_leaf_sequences(unit.stream, get_sequences(record), received_at).await;
-            leaves.map_err(ArchiveError::Retention)?.get_ranges().iter().for_each(|it| proof_sequences.insert(*it));
+            self.add_proof_sequences(record.get_summary().clone(), proof_sequences).await?;
         }
         Ok(())
     }

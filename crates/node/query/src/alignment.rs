@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_evidence::{DecodedRobot, EvidenceSegment, LogRange};
-use cbb_format::{ChainId, RobotId, SequenceSet};
+use cbb_evidence::{DecodedRobot, LogRange};
+use cbb_format::{ChainId, RobotId, SequenceSet, StreamKey, Summary};
 use cbb_merkle::{LogProofs, RangeLeaf};
 use cbb_platform::WorkClass;
 use cbb_transparency::{ProofRequest, RangeRequest};
@@ -76,12 +76,12 @@ async fn align_evidence(
     if let Some(bound) = logged_bound.await.filter(|&bound| bound > loader.header.site.clock_error_bound_ns) {
         Arc::make_mut(&mut loader.header).site.clock_error_bound_ns = bound;
     }
-    let mut next_entries = align_runs(loader, &proofs).await?;
+    let mut next_entries = align_runs(loader, log, &proofs).await?;
     while !next_entries.is_empty() {
         let request = log.create_request(loader, next_entries, deadline.saturating_duration_since(Instant::now()));
         proofs.merge(log.request_proofs(ProofRequest { site: None, ..request }).await);
         let entry_count = loader.count_entries();
-        next_entries = align_runs(loader, &proofs).await?;
+        next_entries = align_runs(loader, log, &proofs).await?;
         if loader.count_entries() == entry_count {
             break;
         }
@@ -103,7 +103,13 @@ fn create_range_request(robot: RobotId, LogRange { chain, sequences, .. }: LogRa
 }
 
 /// Extends each run to the end of its last leaf. Returns the entries whose leaves a run needs besides.
-async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<Vec<RangeRequest>, QueryError> {
+///
+/// If the end of that leaf has expired, the run is logged again, for the next attempt.
+async fn align_runs(
+    loader: &mut Loader<'_>,
+    log: &ProofSource,
+    proofs: &LogProofs,
+) -> Result<Vec<RangeRequest>, QueryError> {
     let (session, header) = (loader.session, &loader.header.clone());
     let mut leaves = group_leaves(session, proofs);
     let needs = leaves.iter().filter_map(|(id, leaves)| {
@@ -123,27 +129,36 @@ async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<Vec<R
         .map(|(id, robot)| (id, robot, leaves.remove(&id).unwrap_or_default(), plans.remove(&id)))
         .collect();
     let align = |(id, mut robot, leaves, plan): (RobotId, DecodedRobot, Vec<RangeLeaf>, _)| async move {
-        let remainders: Vec<EvidenceSegment> = match &plan {
-            Some(plan) => session.fetcher.fetch_segments(plan).await?.segments,
-            None => Vec::new(),
+        let (remainders, tombstones) = match &plan {
+            Some(plan) => session.fetcher.fetch_segments(plan).await.map(|it| (it.segments, it.tombstones))?,
+            None => Default::default(),
         };
         if leaves.is_empty() && robot.get_clock_error_bound() == header.site.clock_error_bound_ns {
-            return Ok((id, robot, Vec::new()));
+            return Ok((id, robot, Vec::new(), Vec::new()));
         }
         let header = header.clone();
         let job = move || {
             let result = robot.align_with_log(&header, &leaves, remainders);
             let next_entries = robot.list_entries_after_unlogged_seals(&header, &leaves);
-            result.map(|()| (id, robot, next_entries))
+            let expired = Vec::from_iter(tombstones.iter().map(|record| {
+                let Summary { stream, range, .. } = record.get_summary();
+                LogRange { chain: stream.chain, class: stream.class, sequences: range.sequences }
+            }));
+            let unprovable = robot.list_unprovable_entries(&header, &leaves, &expired);
+            result.map(|()| (id, robot, next_entries, unprovable))
         };
         Ok::<_, QueryError>(session.platform.run_blocking(WorkClass::Query, job).await?)
     };
     let aligned: Vec<_> =
         futures::stream::iter(jobs).map(align).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
-    let mut requests = Vec::new();
-    for (id, robot, next_entries) in aligned {
+    let (mut requests, mut relog_ranges) = (Vec::new(), BTreeMap::<StreamKey, SequenceSet>::new());
+    for (id, robot, next_entries, unprovable) in aligned {
+        for LogRange { chain, class, sequences } in unprovable {
+            relog_ranges.entry(StreamKey { robot: id, chain, class }).or_default().insert(sequences);
+        }
         loader.robots.insert(id, robot);
         requests.extend(next_entries.into_iter().map(|range| create_range_request(id, range)));
     }
+    log.transparency.request_leaves(relog_ranges).await;
     Ok(requests)
 }

@@ -47,11 +47,18 @@ impl Context {
             let sequences = SequenceRange::new(leaf.first_sequence, leaf.last_sequence);
             proven.entry((leaf.chain, leaf.class)).or_default().insert(sequences);
         }
+        let unproven = logged.into_iter().map(|(stream, sequences)| {
+            (stream, sequences.subtract(proven.entry((stream.chain.0, stream.class as u8)).or_default()))
+        });
+        self.request_leaves(state, unproven.collect()).await;
+    }
+
+    /// Requests new leaves over `ranges`.
+    pub async fn request_leaves(&self, state: &ControlState, ranges: StreamRanges) {
         let mut shards = BTreeMap::<ShardId, StreamRanges>::new();
-        for (stream, sequences) in logged {
-            let unproven = sequences.subtract(proven.entry((stream.chain.0, stream.class as u8)).or_default());
-            if let Some(robot) = state.robots.get(stream.robot).filter(|_| !unproven.is_empty()) {
-                shards.entry(robot.shard).or_default().insert(stream, unproven);
+        for (stream, sequences) in ranges {
+            if let Some(robot) = state.robots.get(stream.robot).filter(|_| !sequences.is_empty()) {
+                shards.entry(robot.shard).or_default().insert(stream, sequences);
             }
         }
         let requests = shards.into_iter().map(|(shard, ranges)| async move {

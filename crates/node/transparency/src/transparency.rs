@@ -70,6 +70,11 @@ impl Transparency {
         self.0.prove(request).await
     }
 
+    /// Has `ranges` logged again, because their leaves cannot prove them. If a request fails, the next export repeats it.
+    pub async fn request_leaves(&self, ranges: BTreeMap<cbb_format::StreamKey, cbb_format::SequenceSet>) {
+        self.0.request_leaves(&self.0.control.get_state(), ranges).await;
+    }
+
     /// Has the rosters logged at or after `time_ns`. Returns false if that takes longer than `timeout`.
     pub async fn wait_for_rosters(&self, time_ns: i64, timeout: Duration) -> bool {
         let request = ProofRequest { site: Default::default(), window_end_ns: time_ns, ranges: Vec::new(), timeout };

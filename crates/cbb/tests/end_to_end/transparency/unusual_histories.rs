@@ -204,3 +204,40 @@ async fn large_export_has_both_stays_of_a_robot_that_returned() {
     assert_eq!(types.iter().filter(|event_type| **event_type == "first").count(), first_count);
     assert!(!list_field(&answer["incomplete"], "reason").contains(&"backlog_pending"), "{}", answer["incomplete"]);
 }
+
+#[tokio::test]
+async fn run_is_logged_again_if_the_end_of_its_leaf_has_expired() {
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    robot.record_events(6, "");
+    let segments = [robot.genesis_segment.clone(), robot.build_segment(2, 5), robot.build_segment(6, 8)];
+    robot.connect(0).await.upload_all(&segments).await;
+    export_until(&cluster, OPEN_SELECTION, "before.cbb", "witnessed_before").await;
+
+    // A retention pass of b6ae856 could leave this, if records overlapped.
+    let chain = Segment::parse(robot.genesis_segment.clone()).unwrap().chain;
+    for index in 0..3 {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    for index in 0..3 {
+        let config = StoreConfig::new(cluster.nodes.get_node_data_directory(index).join("store"));
+        let store = Store::open(Platform::system(), config).await.unwrap();
+        for stream in store.list_all_streams().into_iter().filter(|stream| stream.key.chain == chain) {
+            let page = store.read_records(&stream.key, SequenceRange::new(0, u64::MAX), usize::MAX).await.unwrap();
+            let expire = |record: StoredRecord| match record.get_summary().range.sequences.first {
+                6 => StoredRecord::new_tombstone(record.get_summary().clone()),
+                _ => record,
+            };
+            store.remove_robot(stream.key.robot).await.unwrap();
+            store.insert(page.records.into_iter().map(expire).collect(), Priority::Bulk).await.unwrap();
+        }
+        store.close().await;
+    }
+    for index in 0..3 {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    cluster.nodes.wait_until_ready().await.unwrap();
+    let document = export_until(&cluster, OPEN_SELECTION, "after.cbb", "witnessed_before").await;
+    assert_eq!(document["ranges"][0]["last_sequence"], 5);
+}

@@ -60,6 +60,25 @@ impl DecodedRobot {
             .collect()
     }
 
+    /// Returns the last entries of each run whose leaves end in one of the `expired` ranges, and so cannot prove them.
+    pub fn list_unprovable_entries(
+        &self,
+        header: &EvidenceHeader,
+        leaves: &[RangeLeaf],
+        expired: &[LogRange],
+    ) -> Vec<LogRange> {
+        let remainders = if expired.is_empty() { Vec::new() } else { self.list_leaf_remainders(header, leaves) };
+        let find_entries = |LogRange { chain, class, sequences }| {
+            expired
+                .iter()
+                .find(|it| (it.chain, it.class) == (chain, class) && it.sequences.contains(sequences.first))?;
+            let last = sequences.first - 1;
+            let first = iter_covering_leaves(leaves, chain, class, last).map(|leaf| leaf.first_sequence).min()?;
+            Some(LogRange { chain, class, sequences: SequenceRange::new(first, last) })
+        };
+        remainders.into_iter().filter_map(find_entries).collect()
+    }
+
     /// Returns the sequences of the seals that should replace presence seals which do not end their leaf.
     pub fn list_leaf_end_seals(&self, leaves: &[RangeLeaf]) -> Vec<u64> {
         self.list_standalone_seals().filter_map(|seal| find_later_leaf_end(leaves, seal)).collect()
@@ -200,10 +219,17 @@ fn find_later_leaf_end(leaves: &[RangeLeaf], seal: &Seal) -> Option<u64> {
 
 /// Returns the nearest end of a leaf that contains `sequence`.
 fn find_leaf_end(leaves: &[RangeLeaf], chain: ChainId, class: StreamClass, sequence: u64) -> Option<u64> {
+    iter_covering_leaves(leaves, chain, class, sequence).map(|leaf| leaf.last_sequence).min()
+}
+
+fn iter_covering_leaves(
+    leaves: &[RangeLeaf],
+    chain: ChainId,
+    class: StreamClass,
+    sequence: u64,
+) -> impl Iterator<Item = &RangeLeaf> {
     let stream = (chain.0, get_class_code(class));
-    let covering =
-        leaves.iter().filter(|leaf| get_leaf_sequences(leaf).contains(sequence) && (leaf.chain, leaf.class) == stream);
-    covering.map(|leaf| leaf.last_sequence).min()
+    leaves.iter().filter(move |leaf| get_leaf_sequences(leaf).contains(sequence) && (leaf.chain, leaf.class) == stream)
 }
 
 /// Returns the entries of `loaded` up to `last_sequence`. Archived segments span several leaves.

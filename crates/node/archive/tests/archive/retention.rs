@@ -232,6 +232,18 @@ async fn unexpired_record_keeps_the_headers_of_its_leaf() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn record_that_overlaps_a_kept_leaf_keeps_the_headers_of_its_own() {
+    let (store, archive) = open_memory_node_in(SingleShard { leaf_tail_length: 10, ..Default::default() }).await;
+    let chain = TestChain::generate(0, 60);
+    archive_records(&store, &archive, vec![set_receipt(chain.build_record(0, 9), chain.time + 2 * DAY_NS)]).await;
+    // The robot sent entries 15 to 19 again, in a longer segment.
+    let ranges = [(10, 19), (15, 29), (30, 39), (40, 59)];
+    archive_records(&store, &archive, ranges.map(|(first, last)| chain.build_record(first, last)).into()).await;
+    archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
+    assert_eq!(list_runs(&store, &chain, |record| !record.is_tombstone()).await, [(0, 39), (59, 59)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn backlog_does_not_expire_with_the_live_records_that_overtook_it() {
     let chain = TestChain::generate(0, 40);
     // An extent expires as a whole.
