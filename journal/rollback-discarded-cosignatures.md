@@ -13,3 +13,7 @@ those rounds lack the restored state's last.
 **Test.** `restore_after_a_rollback_continues_the_log_that_was_cosigned`.
 
 **Cost.** What was logged only after the rollback is logged again, and loses any RFC 3161 timestamp. It had no cosignature.
+
+**Left as it is.** After a total loss, a run from the archive can end in entries that were logged only after the restore, and is then
+labelled `late_witness` although its part in the window was witnessed in time. The label is true of the run: the receipts of those
+entries bound the times of the earlier ones, and no witness saw them in time.
