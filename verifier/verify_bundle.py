@@ -27,6 +27,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from fractions import Fraction
+from functools import reduce
 from itertools import accumulate, combinations, groupby, pairwise
 from pathlib import Path
 from typing import Annotated, Any, Literal, NamedTuple, TypeVar
@@ -400,14 +401,14 @@ FIXED_PAYLOAD_LENGTHS = {
 
 
 def decode_genesis(payload: bytes) -> tuple[bytes, str, bytes, bytes]:
-    """Return the fleet id, the robot's name, its public key and any preceding chain's id."""
+    """Return the fleet id, the robot's name, its public key and any preceding chain's head."""
     reader = Reader(payload)
     fleet, robot_name = reader.read_bytes(16), reader.read_name()
     require(reader.read_byte() == 1, "cbb.genesis has an unknown key algorithm")
     public_key = reader.read_bytes(32)
     predecessor = reader.read_option(lambda: reader.read_bytes(72)) or b""
     reader.require_end("cbb.genesis")
-    return fleet, robot_name, public_key, predecessor[:32]
+    return fleet, robot_name, public_key, predecessor
 
 
 def check_system_payload(entry_type: str, payload: bytes | None) -> None:
@@ -780,6 +781,7 @@ class RobotRecord(JsonObject):
     chains: list[ChainRecord]
     defects: list[Defect]
     fixed_locations: list[FixedLocation] = []
+    enrolled_chains: list[Bytes32] = []
     expired_payloads: list[tuple[Bytes32, U64, U64]] = []
 
 
@@ -1070,7 +1072,7 @@ def order_chains(robot: Robot, version: int) -> list[ChainRecord]:
     if version < 3:
         return chains
     genesis_entries = (e for b in robot.branches if (e := b.entries[0]).sequence == 0)
-    predecessors = {e.chain: decode_genesis(e.payload or b"")[3] for e in genesis_entries}
+    predecessors = {e.chain: decode_genesis(e.payload or b"")[3][:32] for e in genesis_entries}
     ordered: list[ChainRecord] = []
     remaining = {chain.id: chain for chain in chains}
     for chain in chains:
@@ -1288,7 +1290,8 @@ def compute_proven_bounds(entries: list[Entry]) -> dict[Entry, Interval]:
     return dict(zip(entries, map(Interval, earliest, latest), strict=True))
 
 
-def carry_across_boots(boots: list[Boot]) -> None:
+def list_adjacent_boots(boots: list[Boot]) -> list[tuple[Boot, Boot, bool]]:
+    """Return each pair of adjacent boots, the last first, and whether they share a clock."""
     pairs = []
     first_boot = MAX
     for earlier, later in reversed(list(pairwise(boots))):
@@ -1298,6 +1301,64 @@ def carry_across_boots(boots: list[Boot]) -> None:
         last, first = earlier.entries[-1], later.entries[0]
         is_ascending = min(last.monotonic_time, MAX) <= min(first.monotonic_time, MAX)
         pairs.append((earlier, later, first_boot <= last.boot and is_ascending))
+    return pairs
+
+
+class ChainStart(NamedTuple):
+    boot: int = 0
+    time: int = MIN
+
+
+def find_chain_start(robot: Robot, chain: bytes, version: int) -> ChainStart:
+    chains = [record.id for record in robot.ordered_chains]
+    if version < 3 or chain not in chains[1:]:
+        return ChainStart()
+    index = chains.index(chain)
+    entries = [entry for entry in robot.entries.values() if entry.chain == chain]
+    if chain in robot.record.enrolled_chains:
+        time = saturate_time(robot.ordered_chains[index].registered_at - 10**9)
+        anchors = (entry.anchors for entry in entries if entry.type == "cbb.anchor")
+        has_run = any(it and it[0].is_beacon() and it[2].interval.latest < time for it in anchors)
+        return ChainStart() if has_run else ChainStart(1, time)
+    heads = (decode_genesis(entry.payload or b"")[3] for entry in entries if entry.sequence == 0)
+    head = next(heads, b"")
+    trunks = get_sealed_branches(robot, head[:32])
+    if head[:32] not in chains[:index] or not trunks:
+        return ChainStart()
+    end, fork = int.from_bytes(head[32:40], "little") + 1, find_fork_sequence(robot, head[:32])
+    earlier = [e for e in trunks[0].entries if e.sequence < min(end, end if fork is None else fork)]
+    return ChainStart(0, earlier[-1].time.earliest) if earlier else ChainStart()
+
+
+def find_entries_after_clock_jumps(boots: list[Boot]) -> set[Entry]:
+    """Return the entries that are widened because a clock that their boots share has jumped."""
+    sharing = {id(later) for _, later, shares_clock in list_adjacent_boots(boots) if shares_clock}
+    widened: set[Entry] = set()
+    previous: Entry | None = None
+    between: list[Entry] = []
+    latest_beacon = MIN
+    for boot in boots:
+        previous = previous if id(boot) in sharing else None
+        earlier_count = len(between)
+        for entry in boot.entries:
+            between.append(entry)
+            beacon = max((a.interval.earliest for a in entry.anchors if a.is_beacon()), default=MIN)
+            if beacon <= latest_beacon:
+                continue
+            anchors = [*previous.anchors, *entry.anchors] if previous else []
+            carried = (anchor.carry_to(entry.monotonic_time) for anchor in anchors)
+            if reduce(Interval.intersect, carried, Interval()).is_empty():
+                widened.update(between[:earlier_count])
+            previous, between, earlier_count, latest_beacon = entry, [], 0, beacon
+    return widened
+
+
+def carry_across_boots(boots: list[Boot], start: ChainStart) -> None:
+    pairs = list_adjacent_boots(boots)
+    for boot in boots:
+        if start.time != MIN and boot.entries[0].boot >= start.boot:
+            anchor = Anchor(boot.entries[0].monotonic_time, Interval(earliest=start.time))
+            boot.inherit_bounds(anchor, "unanchored")
     for earlier, later, shares_clock in reversed(pairs):
         bounds = earlier.intervals[-1]
         if shares_clock:
@@ -1314,8 +1375,8 @@ def carry_across_boots(boots: list[Boot]) -> None:
             earlier.inherit_bounds(Anchor(earlier.entries[-1].monotonic_time, bounds), "unanchored")
 
 
-def assign_times(branch: Branch, record: RobotRecord, header: Header) -> None:
-    entries = branch.ancestors + branch.entries
+def assign_times(branch: Branch, robot: Robot, header: Header) -> None:
+    entries, record = branch.ancestors + branch.entries, robot.record
     proven_bounds = compute_proven_bounds(entries)
     enrolled_at = record.placements[0].start if record.placements else MIN
     boots = []
@@ -1331,10 +1392,14 @@ def assign_times(branch: Branch, record: RobotRecord, header: Header) -> None:
         for boot in [boot for pair in conflicts for boot in pair if boot.basis == basis]:
             boot.widen_intervals()
     if header.version > 1:
-        carry_across_boots(boots)
+        carry_across_boots(boots, find_chain_start(robot, branch.chain, header.version))
 
     intervals = [interval for boot in boots for interval in boot.intervals]
     boot_bases = [boot.basis for boot in boots for _ in boot.entries]
+    widened = find_entries_after_clock_jumps(boots) if header.version > 2 else set()
+    for index, entry in enumerate(entries):
+        if entry in widened:
+            intervals[index], boot_bases[index] = Interval(*sorted(proven_bounds[entry])), "proven"
     bases = list(boot_bases)
     for previous, index in pairwise(range(len(entries))):
         if (earliest := intervals[previous].earliest) > intervals[index].earliest:
@@ -1453,12 +1518,19 @@ def find_fork_sequence(robot: Robot, chain: bytes) -> int | None:
 LOSS_TYPES = {f"cbb.loss:{4**exponent}" for exponent in range(17)}
 
 
-def find_entry_before_loss(trunk: list[Entry], loss: Entry) -> Entry | None:
-    age_ns = max(0, loss.monotonic_time - int.from_bytes(loss.payload or b"", "little"))
+def find_entry_before_loss(trunk: list[Entry], loss: Entry, version: int) -> Entry | None:
+    first_time = int.from_bytes(loss.payload or b"", "little")
+    age_ns = max(0, loss.monotonic_time - first_time)
+    if version > 2 and first_time == 0:
+        age_ns = max(age_ns, int(loss.type.partition(":")[2]) * 10**9)
     age_ms = -(-age_ns // 10**6)
-    start = (loss.boot, loss.monotonic_time - age_ms * 10**6 if age_ms < 2**32 - 1 else -1)
-    earlier = (e for e in reversed(trunk) if e.sequence < loss.sequence)
-    return next((e for e in earlier if (e.boot, e.monotonic_time) <= start), None)
+    start = min(loss.monotonic_time, MAX) - (age_ms * 10**6 if age_ms < 2**32 - 1 else MAX)
+    earlier = [e for e in trunk if e.sequence < loss.sequence]
+    earlier = [e for e in earlier if (e.boot, e.monotonic_time) <= (loss.boot, start)]
+    if version > 2 and earlier and earlier[-1].boot < loss.boot:
+        time = Anchor(loss.monotonic_time, loss.time).carry_to(start).earliest
+        earlier = [entry for entry in earlier if entry.time.earliest <= time]
+    return earlier[-1] if earlier else None
 
 
 def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[MissingSpan]:
@@ -1470,10 +1542,10 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
     end = chains[chain_index + 1].registered_at if chain_index + 1 < len(chains) else MAX
     if trunk and end < trunk[-1].time.earliest:
         end = MAX
-    spans = []
+    spans, chain_start = [], find_chain_start(robot, chain, header.version)
 
     def add_span(from_entry: Entry | None, latest: int, reason: str) -> None:
-        earliest = from_entry.time.earliest if from_entry else start
+        earliest = max(from_entry.time.earliest if from_entry else start, chain_start.time)
         spans.extend(clip_spans([MissingSpan(Interval(earliest, latest), reason)], [window]))
 
     previous: Entry | None = None
@@ -1494,7 +1566,9 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
         elif entry.type == "cbb.overflow":
             add_span(linked, entry.time.latest, "overflow")
         if entry.type in LOSS_TYPES and entry.payload and len(entry.payload) == 8:
-            add_span(find_entry_before_loss(trunk, entry), entry.time.latest, "overflow")
+            add_span(
+                find_entry_before_loss(trunk, entry, header.version), entry.time.latest, "overflow"
+            )
         previous, next_sequence = entry, entry.sequence + 1
     expired_payloads = robot.record.expired_payloads
     if header.version < 3:
@@ -1712,20 +1786,20 @@ class Track:
         if time.is_before(self.window) or not self.has_location:
             self.is_point_linked = self.has_all_entries = False
 
-    def add_entry(self, entry: Entry, point: Position | None) -> None:
+    def add_entry(self, entry: Entry, zone: str, point: Position | None) -> None:
         if self.has_point_after_window or self.presence == INSIDE:
             return
         is_before, is_after = entry.time.is_before(self.window), self.window.is_before(entry.time)
         if not is_before:
             self.enter_window()
-        if not self.has_location and (entry.zone or point):
+        if not self.has_location and (zone or point):
             self.has_location = True
             is_prompt = entry.time.earliest <= self.deadline and not is_after
             if not is_before and not (is_prompt and self.has_all_entries):
                 self.add_presence(self.default)
-        if entry.zone != self.zone:
+        if zone != self.zone:
             self.add_presence(self.provisional)
-            self.zone, self.overlap = entry.zone, self.region.measure_zone(entry.zone)
+            self.zone, self.overlap = zone, self.region.measure_zone(zone)
             self.provisional, self.is_point_in_zone = -1, False
         if point:
             start = self.point or (None if is_after else point)
@@ -1822,7 +1896,8 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
         own = replace(unreported, default=default)
         vehicles: dict[str, Track] = {}
         has_passed_window = False
-        for entry in entries:
+        is_zone_of_site = not is_strict or arrival == MIN
+        for previous, entry in pairwise([entries[0], *entries]):
             is_before = entry.time.is_before(window)
             if entry.predecessor is None and entry.hash != record.chains[0].id:
                 for track in (own, unreported, *vehicles.values()):
@@ -1836,13 +1911,20 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
                 if is_overflow:
                     own.has_all_entries = unreported.has_all_entries = False
             has_passed_window |= window.is_before(entry.time)
-            track = own
+            changed = entry if entry.predecessor is previous else previous
+            is_zone_of_site |= previous.zone != entry.zone and changed.time.latest >= arrival
+            track, zone = own, entry.zone
+            if (
+                not (is_zone_of_site or is_of_vehicle(entry))
+                and region.measure_zone(zone) == DISJOINT
+            ):
+                zone = ""
             if is_of_vehicle(entry):
                 if is_strict and entry.time.latest < arrival:
                     continue
                 track = vehicles.setdefault(entry.subjects[0], replace(unreported))
             pose = entry.pose if any(map(entry.time.overlaps, placements)) else None
-            track.add_entry(entry, get_position(pose) if pose else None)
+            track.add_entry(entry, zone, get_position(pose) if pose else None)
             is_outdated = is_before and last_before - entry.sequence > MAX_LINKING_ENTRIES
             if is_strict and pose and is_outdated:
                 track.is_point_linked = False
@@ -2009,8 +2091,9 @@ def assess_robot(robot: Robot, header: Header) -> None:
     link_entries(robot, header.version)
     robot.ordered_chains = order_chains(robot, header.version)
     attach_anchors(robot, header)
-    for branch in robot.branches:
-        assign_times(branch, robot.record, header)
+    indexes = {chain.id: index for index, chain in enumerate(robot.ordered_chains)}
+    for branch in sorted(robot.branches, key=lambda branch: indexes.get(branch.chain, -1)):
+        assign_times(branch, robot, header)
     site_windows = get_service_windows(robot, header)
     names = header.selection.robots
     robot.is_candidate = bool(site_windows) and (not names or robot.record.name in names)

@@ -162,6 +162,11 @@ impl Region<'_> {
         self.zones.iter().any(|listed| listed == zone) || self.maps.iter().any(is_inside_by_map)
     }
 
+    /// Returns whether a robot in `zone` is outside the region.
+    pub fn excludes_zone(&self, zone: &str) -> bool {
+        self.measure_zone(zone) == Overlap::Disjoint
+    }
+
     /// Returns how much of `zone` is in the region.
     pub(crate) fn measure_zone(&self, zone: &str) -> Overlap {
         let lock_overlaps = || self.cache.overlaps.lock().unwrap_or_else(PoisonError::into_inner);

@@ -25,6 +25,22 @@ pub struct ClockPolicy {
     /// Whether every anchor of a boot bounds all of its entries, as before version 3 of the bundle. Otherwise only
     /// the anchor entries next to an entry do, so that its bounds do not depend on how much of the chain is loaded.
     pub carries_distant_anchors: bool,
+    /// What the chain's own entries do not show.
+    pub chain_start: ChainStart,
+}
+
+/// A lower bound on the entries of a chain that replaces another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChainStart {
+    /// The first boot that it applies to.
+    pub boot: u32,
+    /// The bound.
+    pub time: i64,
+}
+
+impl ChainStart {
+    /// Bounds no entry.
+    pub const UNKNOWN: Self = Self { boot: 0, time: i64::MIN };
 }
 
 impl ClockPolicy {
@@ -39,6 +55,7 @@ impl ClockPolicy {
             earliest_plausible_time: enrolled_at,
             trusts_wall_clock: false,
             carries_distant_anchors: false,
+            chain_start: ChainStart::UNKNOWN,
         }
     }
 
@@ -197,9 +214,13 @@ pub fn estimate_times(entries: &[ChainEntry], anchors: &[Anchor], policy: &Clock
     // A wall clock is the weaker evidence, so it is discarded first when two boots conflict.
     timeline.widen_conflicting_boots(&boots, TimeBasis::WallClock, AnomalyCause::WallClock);
     timeline.widen_conflicting_boots(&boots, TimeBasis::Estimated, AnomalyCause::MonotonicClock);
+    let shares_clock = list_shared_clocks(&boots);
     if !policy.trusts_wall_clock {
-        timeline.carry_across_boots(&boots);
+        timeline.carry_across_boots(&boots, &shares_clock);
         timeline.check_wall_clocks(&boots);
+    }
+    if !policy.carries_distant_anchors {
+        timeline.check_shared_clocks(&boots, &shares_clock);
     }
     timeline.tighten_along_chain();
     // Boot 0 only creates the chain, which may be long before its enrolment.
@@ -208,6 +229,17 @@ pub fn estimate_times(entries: &[ChainEntry], anchors: &[Anchor], policy: &Clock
         .retain(|anomaly| anomaly.cause != AnomalyCause::WallClock || entries[anomaly.indexes.start].boot > 0);
     timeline.anomalies.sort_by_key(|anomaly| anomaly.indexes.start);
     timeline
+}
+
+/// Returns, for each boot, whether it read the monotonic clock of the boot before it.
+fn list_shared_clocks(boots: &[Boot<'_>]) -> Vec<bool> {
+    let (mut shares_clock, mut first_boot) = (vec![false; boots.len()], u32::MAX);
+    for index in (1..boots.len()).rev() {
+        first_boot = boots[index].anchors.iter().filter_map(|anchor| anchor.first_boot).fold(first_boot, u32::min);
+        let (previous, next) = (boots[index - 1].get_last_entry(), &boots[index].entries[0]);
+        shares_clock[index] = first_boot <= previous.boot && previous.monotonic_time <= next.monotonic_time;
+    }
+    shares_clock
 }
 
 /// Propagates beacons forwards and receipts backwards. The intervals may be empty.
@@ -406,15 +438,13 @@ impl Timeline {
 
     /// Bounds each unanchored boot by the adjacent entry of the boot before it, and then of the boot after
     /// it. Other boots keep their own bounds, which so do not depend on how much of the chain is loaded.
-    fn carry_across_boots(&mut self, boots: &[Boot<'_>]) {
+    fn carry_across_boots(&mut self, boots: &[Boot<'_>], shares_clock: &[bool]) {
         let is_unanchored = Vec::from_iter(boots.iter().map(|it| self.times[it.start].basis == TimeBasis::Unanchored));
-        // For each boot: whether it read the monotonic clock of the boot before it.
-        let mut shares_clock = vec![false; boots.len()];
-        let mut first_boot = u32::MAX;
-        for index in (1..boots.len()).rev() {
-            first_boot = boots[index].anchors.iter().filter_map(|anchor| anchor.first_boot).fold(first_boot, u32::min);
-            let (previous, next) = (boots[index - 1].get_last_entry(), &boots[index].entries[0]);
-            shares_clock[index] = first_boot <= previous.boot && previous.monotonic_time <= next.monotonic_time;
+        for (boot, _) in boots.iter().zip(&is_unanchored).filter(|(_, is_unanchored)| **is_unanchored) {
+            let ChainStart { boot: first_boot, time } = boot.policy.chain_start;
+            if time != i64::MIN && boot.entries[0].boot >= first_boot {
+                self.carry_into_boot(boot, Interval::new(time, i64::MAX), &boot.entries[0], TimeBasis::Unanchored);
+            }
         }
         for index in (1..boots.len()).filter(|&index| is_unanchored[index]) {
             let (boot, source) = (&boots[index], self.times[boots[index].start - 1]);
@@ -450,6 +480,29 @@ impl Timeline {
         }
         if times.iter().any(|time| time.interval.is_empty()) {
             self.widen(boot.get_indexes(), AnomalyCause::MonotonicClock);
+        }
+    }
+
+    /// Widens the entries from one anchor entry to the boot of the next, if the clock that they share jumped between the two.
+    /// An anchor that a run repeats from an earlier one has no newer beacon, and so does not count.
+    fn check_shared_clocks(&mut self, boots: &[Boot<'_>], shares_clock: &[bool]) {
+        let (mut previous, mut latest_beacon): (Option<(usize, &[Anchor])>, _) = (None, i64::MIN);
+        for (boot_index, boot) in boots.iter().enumerate() {
+            previous = previous.filter(|_| shares_clock[boot_index]);
+            for anchors in boot.anchors.chunk_by(|left, right| left.index == right.index) {
+                let is_new = |anchor: &&Anchor| anchor.is_beacon() && anchor.interval.earliest > latest_beacon;
+                let Some(beacon) = anchors.iter().find(is_new) else { continue };
+                latest_beacon = beacon.interval.earliest;
+                let Some((first_boot, earlier)) = previous.replace((boot_index, anchors)) else { continue };
+                let carry = |it: &Anchor| boot.policy.carry(it.interval, it.monotonic_time, beacon.monotonic_time);
+                let bounds = earlier.iter().chain(anchors).map(carry).fold(Interval::UNBOUNDED, Interval::intersect);
+                for Range { start, end } in boots[first_boot..boot_index].iter().map(Boot::get_indexes) {
+                    let start = start.max(earlier[0].index + 1);
+                    if bounds.is_empty() && start < end && self.times[start].basis != TimeBasis::Proven {
+                        self.widen(start..end, AnomalyCause::MonotonicClock);
+                    }
+                }
+            }
         }
     }
 

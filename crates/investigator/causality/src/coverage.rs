@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainEntry, EntryKind, EntryTime, Interval, Window};
+use crate::{ChainEntry, ClockPolicy, EntryKind, EntryTime, Interval, Window};
 
 /// Why a robot is incomplete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,6 +81,10 @@ pub struct Defect {
 pub struct ChainStatus {
     /// The chain has no entry before this time. Used only when no entry at all is known.
     pub started_at: i64,
+    /// No event of the chain precedes this time, whatever its intervals say.
+    pub earliest_event_time: i64,
+    /// Carries a declared loss into earlier boots. `None` before version 3 of the bundle, where it ends at the last of them.
+    pub loss_policy: Option<ClockPolicy>,
     /// When a later chain of the same robot replaced this one.
     pub superseded_at: Option<i64>,
     /// Whether an up-to-date quorum of replicas answered.
@@ -115,6 +119,7 @@ pub fn find_missing_spans(
     let mut add_span = |reason, previous_index: Option<usize>, latest| {
         let default_start = if entries.is_empty() { status.started_at } else { i64::MIN };
         let earliest = previous_index.map_or(default_start, |index| times[index].interval.earliest);
+        let earliest = earliest.max(status.earliest_event_time);
         let interval = Interval::new(earliest, latest);
         if !interval.is_empty() && interval.overlaps(window) {
             let span = Window { from: earliest.max(window.from), to: latest.min(window.to) };
@@ -140,7 +145,15 @@ pub fn find_missing_spans(
             let age_ns = if age_ms == u32::MAX { i64::MAX } else { i64::from(age_ms) * 1_000_000 };
             let start = (entry.boot, entry.monotonic_time.saturating_sub(age_ns));
             let earlier_count = entries[..index].partition_point(|entry| (entry.boot, entry.monotonic_time) <= start);
-            add_span(Reason::Overflow, earlier_count.checked_sub(1), times[index].interval.latest);
+            let mut before = earlier_count.checked_sub(1);
+            // The monotonic clock of an earlier boot says nothing, so the intervals show how far the loss reaches.
+            if let Some(policy) = &status.loss_policy
+                && before.is_some_and(|before| entries[before].boot < entry.boot)
+            {
+                let start = policy.carry(times[index].interval, entry.monotonic_time, start.1).earliest;
+                before = times[..earlier_count].partition_point(|time| time.interval.earliest <= start).checked_sub(1);
+            }
+            add_span(Reason::Overflow, before, times[index].interval.latest);
         }
     }
 

@@ -228,8 +228,11 @@ impl Linker<'_> {
                 let kind = match event {
                     SystemEvent::Shutdown => EntryKind::Shutdown,
                     SystemEvent::Overflow { .. } => EntryKind::Overflow,
-                    SystemEvent::Loss { first_monotonic_time, .. } => {
+                    SystemEvent::Loss { first_monotonic_time, max_age_ns } => {
                         let age_ns = decoded.get_header(*row).monotonic_time.saturating_sub(*first_monotonic_time);
+                        // Only the type states an age that exceeds the clock's reading.
+                        let is_saturated = *first_monotonic_time == 0 && self.version >= BundleVersion::V3;
+                        let age_ns = if is_saturated { age_ns.max(*max_age_ns) } else { age_ns };
                         EntryKind::Loss { age_ms: age_ns.div_ceil(1_000_000).try_into().unwrap_or(u32::MAX) }
                     }
                     _ => continue,

@@ -254,6 +254,8 @@ impl Assessor<'_> {
         ChainStatus {
             expired_payloads,
             started_at: chain.filter(|_| chain_index > 0).map_or(i64::MIN, |chain| chain.registered_at),
+            earliest_event_time: chain.map_or(i64::MIN, |chain| self.robot.get_chain_start(self.header, chain.id).time),
+            loss_policy: (self.header.version >= BundleVersion::V3).then(|| record.get_clock_policy(self.header)),
             superseded_at: self.robot.ordered_chains.get(chain_index + 1).map(|next| next.registered_at),
             is_available: self.robot.is_available,
             defects,

@@ -202,6 +202,8 @@ impl<'a> Locator<'a> {
             [&mut own, &mut unreported].into_iter().for_each(Tracker::unlink_history);
         }
         let mut has_passed_window = false;
+        // A robot repeats its last zone after a move, so that name is of the old site until it changes.
+        let (mut is_zone_of_site, mut previous) = (!is_strict || arrival == i64::MIN, None::<(&str, Interval)>);
         for (branch, count) in lineage {
             let is_first_chain = self.robot.record.chains.first().is_some_and(|chain| chain.id == branch.chain);
             for index in 0..count {
@@ -223,6 +225,12 @@ impl<'a> Locator<'a> {
                     }
                 }
                 has_passed_window |= time.is_after(window);
+                is_zone_of_site |= previous.replace((entry.zone(), time)).is_some_and(|(zone, previous_time)| {
+                    let change_time = if branch.follows_predecessor(index) { time } else { previous_time };
+                    zone != entry.zone() && change_time.latest >= arrival
+                });
+                let is_outdated =
+                    !is_zone_of_site && get_vehicle(entry).is_none() && region.excludes_zone(entry.zone());
                 let tracker = match get_vehicle(entry) {
                     Some(_) if is_strict && time.latest < arrival => continue,
                     Some(name) => vehicles.entry(name).or_insert_with(|| unreported.clone()),
@@ -231,7 +239,7 @@ impl<'a> Locator<'a> {
                 let point = self.get_pose(entry, time, version).map(Pose::get_position_mm);
                 tracker.add_report(LocationReport {
                     time,
-                    zone: entry.zone(),
+                    zone: if is_outdated { "" } else { entry.zone() },
                     point,
                     is_system: is_system_type(entry.event_type()),
                 });

@@ -87,6 +87,9 @@ pub struct RobotRecord {
     /// Where it was registered to be, in ascending order of time.
     #[serde(default)]
     pub fixed_locations: Vec<FixedLocation>,
+    /// The chains after the first that an enrolment registered, before which they could not run.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub enrolled_chains: Vec<ChainId>,
     /// For each branch: its chain, and the first and the last entry of the selection whose payload has expired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub expired_payloads: Vec<(ChainId, u64, u64)>,

@@ -64,6 +64,11 @@ impl RobotRecord {
                 .iter()
                 .map(|chain| ChainRecord { id: chain.id, registered_at: chain.registered_at })
                 .collect(),
+            // An enrolment adds the key and the chain in one command.
+            enrolled_chains: (robot.chains.iter().skip(1))
+                .filter(|chain| robot.keys.iter().any(|key| key.added_at == chain.registered_at))
+                .map(|chain| chain.id)
+                .collect(),
             expired_payloads: Vec::new(),
             fixed_locations: state.get_fixed_locations(robot.id).to_vec(),
             defects: state

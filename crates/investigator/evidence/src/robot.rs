@@ -8,7 +8,6 @@ use crate::chain::{Branch, Location, MAX_BRANCHES, Position, find_entry, link_se
 use crate::coverage::{Coverage, assess_coverage};
 use crate::entry_table::LoadedEntry;
 use crate::segment::{LoadedSegment, SegmentDecoder};
-use crate::timeline::estimate_branch_times;
 use crate::{
     BundleVersion, DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord,
     RobotEvidence, RobotRecord, Serial, SkippedEntries, StreamedEntries,
@@ -303,8 +302,7 @@ impl DecodedRobot {
         if self.has_excerpts() {
             self.apply_attested_times()?;
         } else {
-            let policy = self.record.get_clock_policy(header);
-            estimate_branch_times(&mut self.branches, &self.segments, &self.skipped, &policy);
+            self.estimate_branch_times(header);
         }
         self.apply_selection(header)
     }
@@ -403,6 +401,18 @@ impl DecodedRobot {
     /// Returns the sealed branches of `chain`, the trunk first.
     pub(crate) fn list_sealed_branches(&self, chain: ChainId) -> impl Iterator<Item = &Branch> {
         self.branches.iter().filter(move |branch| branch.chain == chain && branch.class == StreamClass::Sealed)
+    }
+
+    /// Returns whether two sealed entries of `chain` have the same sequence and boot. Otherwise a restart after a lost
+    /// write explains its fork.
+    pub(crate) fn has_fork_in_one_boot(&self, chain: ChainId) -> bool {
+        let branches = Vec::from_iter(self.list_sealed_branches(chain));
+        (1..branches.len()).any(|count| {
+            let first = branches[count].entries[0];
+            branches[..count]
+                .iter()
+                .any(|it| it.search(first.sequence).is_some_and(|index| it.entries[index].boot == first.boot))
+        })
     }
 
     /// Returns the first sequence at which two loaded sealed entries of `chain` conflict.

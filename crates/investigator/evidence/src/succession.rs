@@ -1,11 +1,14 @@
 //! Decides which of a robot's chains and branches replace which.
 
-use cbb_causality::Window;
-use cbb_format::system::SystemEvent;
-use cbb_format::{ChainId, StreamClass};
+use cbb_causality::{ChainStart, Window};
+use cbb_format::system::{ChainHead, SystemEvent};
+use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, StreamClass};
 
 use crate::chain::Branch;
-use crate::{BundleVersion, ChainRecord, DecodedRobot};
+use crate::{BundleVersion, ChainRecord, DecodedRobot, EvidenceHeader, Reason};
+
+/// A bound on the error of the time of an enrolment.
+const REGISTRATION_ERROR_NS: i64 = NANOSECONDS_PER_SECOND;
 
 impl DecodedRobot {
     /// Returns the chains in the order in which they replace each other. Chains that are uploaded together can be
@@ -15,20 +18,14 @@ impl DecodedRobot {
         if version < BundleVersion::V3 || registered.len() < 2 {
             return registered.clone();
         }
-        let events = self.segments.iter().flat_map(|loaded| {
-            loaded.decoded.get_system_events().iter().map(|(_, event)| (loaded.segment.chain, event))
-        });
-        let predecessors = std::collections::BTreeMap::from_iter(events.filter_map(|(chain, event)| match event {
-            SystemEvent::Genesis(genesis) => Some((chain, genesis.predecessor?.chain)),
-            _ => None,
-        }));
+        let predecessors = std::collections::BTreeMap::from_iter(self.iter_predecessors());
         let has_class = |chain, class| self.branches.iter().any(|it| (it.chain, it.class) == (chain, class));
         let (mut ordered, mut remaining) = (Vec::new(), registered.clone());
         while let Some(first) = remaining.first() {
             let (start, mut next) = (ordered.len(), Some(first.id));
             while let Some(index) = remaining.iter().position(|chain| Some(chain.id) == next) {
                 ordered.insert(start, remaining.remove(index));
-                next = predecessors.get(&ordered[start].id).copied();
+                next = predecessors.get(&ordered[start].id).map(|head| head.chain);
             }
         }
         ordered.retain(|chain| {
@@ -37,6 +34,42 @@ impl DecodedRobot {
                 || !has_class(chain.id, StreamClass::AfterRevocation)
         });
         ordered
+    }
+
+    /// Returns each chain whose genesis entry is loaded and names the head of an earlier chain, with that head.
+    pub fn iter_predecessors(&self) -> impl Iterator<Item = (ChainId, ChainHead)> {
+        let segments = self.segments.iter().filter(|loaded| loaded.segment.sequences.first == 0);
+        segments.filter_map(|loaded| match loaded.decoded.get_system_events().first()? {
+            (_, SystemEvent::Genesis(genesis)) => Some((loaded.segment.chain, genesis.predecessor?)),
+            _ => None,
+        })
+    }
+
+    /// Returns the bound that an enrolment or the earlier chain, which must be dated, gives for the start of `chain`.
+    pub(crate) fn get_chain_start(&self, header: &EvidenceHeader, chain: ChainId) -> ChainStart {
+        let Some(index) = self.ordered_chains.iter().position(|it| it.id == chain) else { return ChainStart::UNKNOWN };
+        if header.version < BundleVersion::V3 || index == 0 {
+            return ChainStart::UNKNOWN;
+        }
+        if self.record.enrolled_chains.contains(&chain) {
+            let time = self.ordered_chains[index].registered_at.saturating_sub(REGISTRATION_ERROR_NS);
+            // After a restore, a robot that has run can be enrolled again.
+            let segments = self.segments.iter().filter(|loaded| loaded.segment.chain == chain);
+            let has_run = segments.flat_map(|loaded| &loaded.anchors).any(|anchor| anchor.node_time.latest < time);
+            return if has_run { ChainStart::UNKNOWN } else { ChainStart { boot: 1, time } };
+        }
+        let find_time = |(_, head): (ChainId, ChainHead)| {
+            self.ordered_chains[..index].iter().find(|it| it.id == head.chain)?;
+            // An entry after a fork can be on another branch than the head.
+            let forks = self.record.defects.iter().filter(|it| (it.chain, it.reason) == (head.chain, Reason::Fork));
+            let forks = forks.map(|defect| defect.first_sequence).chain(self.find_fork(head.chain));
+            let end = forks.fold(head.sequence.saturating_add(1), u64::min);
+            let trunk = self.list_sealed_branches(head.chain).next()?;
+            let last = trunk.entries.partition_point(|entry| entry.sequence < end).checked_sub(1)?;
+            Some(trunk.timeline.times.get(last)?.interval.earliest)
+        };
+        let time = self.iter_predecessors().find(|(id, _)| *id == chain).and_then(find_time);
+        time.map_or(ChainStart::UNKNOWN, |time| ChainStart { boot: 0, time })
     }
 
     /// Returns whether `chain` was replaced before `window`, or has never been the robot's current one.

@@ -142,7 +142,7 @@ fn list_new_findings(robot: &DecodedRobot, window: Window) -> Vec<FindingRecord>
         sequence: Some(first),
         last_sequence: Some(last),
         other_robot: None,
-        blames_robot: kind == FindingKind::Fork,
+        blames_robot: kind == FindingKind::Fork && robot.has_fork_in_one_boot(chain),
         detail: detail.to_owned(),
         reported_at: None,
     };

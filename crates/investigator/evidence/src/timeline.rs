@@ -1,32 +1,33 @@
 //! Collects the time anchors of each branch and derives the bounds of its entries.
 
 use cbb_causality::{Anchor, ClockPolicy, Timeline, estimate_times};
+use cbb_format::StreamClass;
 use cbb_format::system::SystemEvent;
-use cbb_format::{ChainId, StreamClass};
 use cbb_spill::SpillVec;
 
-use crate::SkippedEntries;
 use crate::chain::{Branch, Position, find_entry};
 use crate::segment::LoadedSegment;
 use crate::skipped::estimate_times_across;
+use crate::{DecodedRobot, EvidenceHeader};
 
-/// Sets the timeline of each of `branches`.
-pub(crate) fn estimate_branch_times(
-    branches: &mut [Branch],
-    segments: &[LoadedSegment],
-    skipped: &[(ChainId, SkippedEntries)],
-    policy: &ClockPolicy,
-) {
-    let anchors = collect_anchors(branches, segments, policy);
-    for branch_index in 0..branches.len() {
-        let branch = &branches[branch_index];
-        branches[branch_index].timeline = match branch.parent {
-            None => {
-                let skipped = skipped.iter().filter(|(chain, _)| *chain == branch.chain).map(|(_, skipped)| skipped);
-                estimate_times_across(&branch.entries, &anchors[branch_index], skipped, policy)
-            }
-            Some(_) => estimate_with_ancestors(branches, &anchors, branch_index, policy),
-        };
+impl DecodedRobot {
+    /// Sets the timeline of each branch. An earlier chain comes first, since it can bound the start of a later one.
+    pub(crate) fn estimate_branch_times(&mut self, header: &EvidenceHeader) {
+        let mut policy = self.record.get_clock_policy(header);
+        let anchors = collect_anchors(&self.branches, &self.segments, &policy);
+        let mut indexes = Vec::from_iter(0..self.branches.len());
+        indexes.sort_by_key(|&index| self.ordered_chains.iter().position(|it| it.id == self.branches[index].chain));
+        for index in indexes {
+            let branch = &self.branches[index];
+            policy.chain_start = self.get_chain_start(header, branch.chain);
+            self.branches[index].timeline = match branch.parent {
+                None => {
+                    let skipped = self.skipped.iter().filter(|(chain, _)| *chain == branch.chain);
+                    estimate_times_across(&branch.entries, &anchors[index], skipped.map(|(_, it)| it), &policy)
+                }
+                Some(_) => estimate_with_ancestors(&self.branches, &anchors, index, &policy),
+            };
+        }
     }
 }
 

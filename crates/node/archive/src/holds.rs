@@ -30,7 +30,7 @@ impl Context {
         }
         for (window, policy) in plan.held_windows.get(&stream.robot).into_iter().flatten() {
             let blocks = self.store.locate(vec![stream], window.from, window.to).await?.concat();
-            self.hold_loss_declarations(&stream, &blocks, &mut held).await?;
+            self.hold_loss_declarations(&stream, &blocks, *window, &mut held).await?;
             if status.is_forked {
                 // The clocks of one branch do not date the entries of another.
                 blocks.iter().for_each(|block| held.payloads.insert(block.range.sequences));
@@ -46,17 +46,22 @@ impl Context {
         &self,
         stream: &StreamKey,
         blocks: &[Summary],
+        window: Window,
         held: &mut HeldEntries,
     ) -> Result<(), ArchiveError> {
-        let end = blocks.iter().map(|block| (block.last.boot, block.last.monotonic_time)).max();
-        let Some((first, (boot, monotonic_time))) = blocks.first().zip(end) else { return Ok(()) };
-        let is_declaration = move |summary: &Summary| cbb_format::loss::can_start_by(summary, boot, monotonic_time);
-        let later = SequenceRange::new(first.range.sequences.first, SequenceRange::ALL.last);
-        for block in self.store.find_blocks(stream, later, is_declaration).await? {
-            for record in self.read_overlap(stream, &block, later).await?.into_iter().filter(is_declaration) {
-                held.headers.insert(record.range.sequences);
-            }
+        let end = blocks.iter().map(|block| block.last).max_by_key(|clocks| (clocks.boot, clocks.monotonic_time));
+        let Some((first, end)) = blocks.first().map(|block| block.range.sequences.first).zip(end) else {
+            return Ok(());
+        };
+        let find = move |index: &StreamIndex<'_>| index.find_losses(first, end, window.to);
+        let mut records = Vec::new();
+        for sequences in self.store.search_stream(stream, find).await? {
+            let summaries = self.store.read_summaries(stream, sequences).await?;
+            records
+                .extend(summaries.iter().filter(|it| cbb_format::loss::is_declared(it)).map(|it| it.range.sequences));
         }
+        let find = move |index: &StreamIndex<'_>| Ok([index.find_anchors(&records)?, records.clone()].concat());
+        self.store.search_stream(stream, find).await?.into_iter().for_each(|range| held.headers.insert(range));
         Ok(())
     }
 

@@ -18,7 +18,8 @@ use crate::presence_proof::{FetchedSeal, LookupInterrupt, PresenceProof};
 use crate::retained_search::add_retained;
 use crate::service::{Service, ServiceError, concatenate_records};
 use crate::type_filter::TypeFilter;
-use crate::window_search::{Block, find_losses, find_proven_range, list_summaries, locate_window, narrow_to_records};
+use crate::window_search::{Block, find_proven_range, list_summaries, locate_window, narrow_to_records};
+use crate::zone_search::{ZoneChange, find_zone_change};
 
 /// For a longer window, the size of each stream's part is checked before its blocks are listed.
 const MAX_UNCHECKED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
@@ -308,18 +309,26 @@ fn look_up_window(
     if matches!(subject.need, Need::OutOfService) && !contradicts_service(&summaries, scope.window, &policy) {
         return Ok(None);
     }
-    let losses = match subject.need {
-        Need::Window { .. } | Need::OutOfService => find_losses(index, &summaries[narrowed.bracketed.clone()])?,
+    let run = &summaries[narrowed.bracketed.clone()];
+    let losses = match (&subject.need, run.first().zip(run.last())) {
+        (Need::Window { .. } | Need::OutOfService, Some((first, last))) => {
+            index.find_losses(first.range.sequences.first, last.last, scope.window.to)?
+        }
         _ => Vec::new(),
     };
     let has_branches = index.has_branches()?;
+    let needs_window = matches!(subject.need, Need::Window { .. } | Need::OutOfService);
+    let mut regions = scope.get_area().list_regions();
+    let zone_change = match run.first().filter(|_| needs_window && subject.moved_at > i64::MIN && !regions.is_empty()) {
+        Some(first) => Some(find_zone_change(index, first.range.sequences.first, subject.moved_at, &policy)?),
+        None => None,
+    };
     let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
         && status.key.class == StreamClass::Sealed
         && losses.is_empty()
+        && zone_change.as_ref().is_none_or(|change| change.is_after_move)
         && !has_branches;
-    let needs_window = matches!(subject.need, Need::Window { .. } | Need::OutOfService);
     let placement = Window { from: subject.moved_at, to: subject.left_at };
-    let (mut regions, run) = (scope.get_area().list_regions(), &summaries[narrowed.bracketed.clone()]);
     regions.iter_mut().zip(caches).for_each(|(region, cache)| region.set_cache(cache.clone()));
     let poses = PoseSearch::new(index, status, &regions, placement, if needs_window { run } else { &[] })?;
     let planner = PresencePlanner {
@@ -375,8 +384,13 @@ fn look_up_window(
         ends.map(|(first, last)| SequenceRange::new(start, first.range.sequences.last.max(last.range.sequences.last)));
     let anchors = [index.find_anchors(span.as_slice())?, index.find_anchors(pose_entries.get_ranges())?];
     pose_ranges.into_iter().chain(anchors.concat()).for_each(|range| needed.insert(range));
+    if let Some(ZoneChange { mut ranges, .. }) = zone_change {
+        // The blocks can start before the records that the window needs.
+        ranges.extend(run.first().map(|first| SequenceRange::new(first.range.sequences.first, start)));
+        index.find_anchors(&ranges)?.into_iter().chain(ranges).for_each(|range| needed.insert(range));
+    }
     let has_loss = !losses.is_empty();
-    losses.into_iter().for_each(|range| needed.insert(range));
+    index.find_anchors(&losses)?.into_iter().chain(losses).for_each(|range| needed.insert(range));
     if needs_window && subject.needs_genesis {
         needed.insert(SequenceRange::new(0, 0));
     }

@@ -73,6 +73,7 @@ mod timing;
 mod type_filter;
 mod views;
 mod window_search;
+mod zone_search;
 
 pub use ancestors::{AncestorOptions, Horizon};
 pub use count::CountField;

@@ -66,6 +66,8 @@ pub(crate) struct Loader<'a> {
     pub(crate) omissions: BTreeMap<RobotId, Omissions>,
     /// The robots of which a record with expired payloads was read.
     expired_robots: BTreeSet<RobotId>,
+    /// The chains whose predecessor has been read.
+    dated_chains: BTreeSet<ChainId>,
     /// The findings that this node has reported and the registry does not have yet.
     pending_findings: Vec<Finding>,
 }
@@ -105,6 +107,7 @@ impl<'a> Loader<'a> {
             streams: Streams::default(),
             omissions: BTreeMap::new(),
             expired_robots: BTreeSet::new(),
+            dated_chains: BTreeSet::new(),
             target_statuses: Vec::new(),
             pending_findings,
         }
@@ -112,6 +115,11 @@ impl<'a> Loader<'a> {
 
     /// Reads `entries`. Those of unregistered chains are skipped.
     pub(crate) async fn load_entries(&mut self, entries: EntrySet) -> Result<(), QueryError> {
+        let plans = self.plan_entries(entries).await?;
+        self.load_plans(plans).await
+    }
+
+    async fn plan_entries(&self, entries: EntrySet) -> Result<Vec<RobotPlan>, QueryError> {
         let mut needs: BTreeMap<RobotId, (Arc<Robot>, Vec<ChainNeed>)> = BTreeMap::new();
         for need in entries.0.into_values() {
             if let Some(robot) = self.session.shards.find_cited_robot(&need.chain) {
@@ -119,8 +127,7 @@ impl<'a> Loader<'a> {
             }
         }
         let needs = needs.into_values().map(|(robot, chains)| (robot, Need::Entries(chains)));
-        let plans = self.session.planner.plan_reads(&self.scope, needs.collect()).await?;
-        self.load_plans(plans).await
+        self.session.planner.plan_reads(&self.scope, needs.collect()).await
     }
 
     /// Loads the registry's records of the robots that have `chains`, which name the citations of those.
@@ -175,8 +182,22 @@ impl<'a> Loader<'a> {
             self.add_robots(robots);
             plans = self.replace_void_presence().await?;
             plans.extend(self.confirm_streams().await?);
+            if plans.is_empty() {
+                plans = self.plan_predecessors().await?;
+            }
         }
         Ok(())
+    }
+
+    /// Returns plans for the entry that each newly loaded genesis entry names, which dates the start of its chain.
+    async fn plan_predecessors(&mut self) -> Result<Vec<RobotPlan>, QueryError> {
+        let mut entries = EntrySet::default();
+        for (chain, head) in self.robots.values().flat_map(DecodedRobot::iter_predecessors) {
+            if SequenceRange::ALL.contains(head.sequence) && self.dated_chains.insert(chain) {
+                entries.insert(head.chain, SequenceRange::new(head.sequence, head.sequence), 0);
+            }
+        }
+        self.plan_entries(entries).await
     }
 
     /// Returns plans for the window of each robot whose fork appeared after the index lookup. Such a robot

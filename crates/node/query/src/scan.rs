@@ -1,5 +1,6 @@
 //! A replica's side of a search: skips blocks by their summaries, and decodes the rest.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -344,16 +345,10 @@ pub(crate) fn estimate_block_times(
     block: &Summary,
     policy: &ClockPolicy,
 ) -> Result<[Interval; 2], SearchInterrupt> {
-    let (sequences, mut neighbours) = (block.range.sequences, [None, None]);
-    if block.anchors.is_empty() || block.first.boot != block.last.boot {
-        let outside = SequenceRange::new(sequences.first.saturating_sub(1), sequences.last + 1);
-        for (neighbour, anchor) in neighbours.iter_mut().zip(index.find_adjacent_anchors(outside)?) {
-            let found = anchor.map(|it| index.find_first_block(SequenceRange::new(it, it), |_| true)).transpose()?;
-            *neighbour = found.flatten().filter(|it| it.range.sequences.intersect(&sequences).is_none());
-        }
-    }
-    let [before, after] = neighbours.each_ref().map(Option::as_deref);
-    Ok(estimate_summary_times(before.into_iter().chain([block]).chain(after), policy)[usize::from(before.is_some())])
+    let others = index.list_dating_blocks(block)?;
+    let (before, after) = others.split_at(others.partition_point(|it| it.range.sequences < block.range.sequences));
+    let blocks = before.iter().map(Deref::deref).chain([block]).chain(after.iter().map(Deref::deref));
+    Ok(estimate_summary_times(blocks, policy)[before.len()])
 }
 
 /// Returns the middle of the part of `interval` that is in `window`.

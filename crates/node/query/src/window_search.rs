@@ -141,22 +141,6 @@ pub(crate) fn narrow_to_records(
     refined.is_regular.then_some((records, refined))
 }
 
-/// Returns the records, in or after the `run` around a window, that can declare a loss in that window.
-pub(crate) fn find_losses(index: &StreamIndex<'_>, run: &[&Summary]) -> Result<Vec<SequenceRange>, SearchInterrupt> {
-    let (Some(first), Some(last)) = (run.first(), run.last()) else {
-        return Ok(Vec::new());
-    };
-    let is_relevant =
-        |summary: &Summary| cbb_format::loss::can_start_by(summary, last.last.boot, last.last.monotonic_time);
-    let (mut records, mut start) = (Vec::new(), first.range.sequences.first);
-    while let Some(block) = index.find_first_block(SequenceRange::new(start, SequenceRange::ALL.last), is_relevant)? {
-        let parts = index.split_block(&block).unwrap_or_else(|| vec![Summary::clone(&block)]);
-        records.extend(parts.iter().filter(|part| is_relevant(part)).map(|part| part.range.sequences));
-        start = block.range.sequences.last + 1;
-    }
-    Ok(records)
-}
-
 pub(crate) fn list_summaries(blocks: &[Block]) -> Vec<&Summary> {
     blocks.iter().map(Block::get_summary).collect()
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{
-    ChainId, Finding, FindingId, FindingKind, PublicKey, Segment, SequenceRange, StoredRecord, StreamClass, StreamKey,
+    ChainId, DecodedSegment, Finding, FindingId, FindingKind, PublicKey, Segment, SequenceRange, StoredRecord,
+    StreamClass, StreamKey,
 };
 use cbb_storage::{Fork, InsertOutcome};
 use parking_lot::{Mutex, RwLock};
@@ -16,6 +17,16 @@ use crate::context::Context;
 const MAX_REMEMBERED_FINDINGS: usize = 65_536;
 const MAX_UNCONFIRMED_FINDINGS: usize = 1024;
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns the boot of the entry of `record` that is nearest to `sequence`.
+fn find_boot(record: &StoredRecord, sequence: u64) -> u32 {
+    let (summary, mut decoded) = (record.get_summary(), DecodedSegment::default());
+    let SequenceRange { first, last } = summary.range.sequences;
+    match Segment::parse(record.segment.clone()).and_then(|segment| decoded.decode_headers(&segment)) {
+        Ok(()) => decoded.get_header((sequence.clamp(first, last) - first) as usize).boot,
+        Err(_) => summary.first.boot,
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Reporter {
@@ -129,13 +140,18 @@ impl Context {
         if stream.class == StreamClass::Unsealed {
             return;
         }
+        let is_one_boot = find_boot(&fork.held, sequence) == find_boot(&fork.inserted, sequence);
         let detail = match fork.is_signed() {
-            true => format!("two sealed branches of the chain differ at sequence {sequence}"),
+            true if is_one_boot => format!("two sealed branches of the chain differ at sequence {sequence}"),
+            true => format!(
+                "two sealed branches of the chain differ at sequence {sequence}, in different boots: the robot may have \
+                 restarted from an earlier state of its storage, as after a lost write"
+            ),
             false => format!("a sealed branch differs from the expired entries of the chain from sequence {sequence}"),
         };
         let finding = Finding {
             // A revoked key may be in someone else's hands.
-            blames_robot: stream.class == StreamClass::Sealed && fork.is_signed(),
+            blames_robot: stream.class == StreamClass::Sealed && fork.is_signed() && is_one_boot,
             discriminator: Finding::REVISABLE,
             evidence: encode_seal_evidence([&fork.held, &fork.inserted]),
             ..self.create_chain_finding(FindingKind::Fork, stream, Some(SequenceRange::new(sequence, sequence)), detail)

@@ -3,10 +3,10 @@
 
 use std::ops::ControlFlow;
 
-use cbb_format::{SequenceRange, StreamKey, Summary, SummaryFlags, Timestamp};
+use cbb_format::{AnchorSummary, SequenceRange, SequenceSet, StreamKey, Summary, SummaryFlags, Timestamp};
 
 use crate::index::{Node, Order, Search};
-use crate::{SearchInterrupt, Store, StoreError, StreamIndex};
+use crate::{BlockSummary, SearchInterrupt, Store, StoreError, StreamIndex};
 
 /// The most restarts that are read on one side of an entry, to date it.
 const MAX_BOOT_ENDS: usize = 256;
@@ -26,11 +26,20 @@ impl StreamIndex<'_> {
             if next_anchor.is_some_and(|sequence| range.last < sequence) {
                 continue;
             }
-            let inner = self.find_adjacent_anchors(*range)?;
-            let earlier = inner[0].and_then(|it| it.checked_sub(1)).map(|last| SequenceRange::new(0, last));
-            let later = inner[1].map(|it| SequenceRange::new(it + 1, SequenceRange::ALL.last));
-            let first = earlier.map(|it| self.find_anchor(it, Order::Descending)).transpose()?.flatten();
-            let last = later.map(|it| self.find_anchor(it, Order::Ascending)).transpose()?.flatten();
+            let find_before = |last| self.find_anchor(SequenceRange::new(0, last), Order::Descending, Timestamp::MIN);
+            let find_after = |first, time| {
+                self.find_anchor(SequenceRange::new(first, SequenceRange::ALL.last), Order::Ascending, time)
+            };
+            let adjacent = [find_before(range.first)?, find_after(range.last, Timestamp::MIN)?];
+            let inner = adjacent.map(|anchor| anchor.map(|it| it.sequence));
+            let first = inner[0].and_then(|it| it.checked_sub(1)).map(find_before).transpose()?.flatten();
+            let second = inner[1].map(|it| find_after(it + 1, Timestamp::MIN)).transpose()?.flatten();
+            // Offline runs repeat an earlier anchor, and only a new one checks their clock.
+            let time = adjacent.iter().flatten().map(|it| it.proven_earliest).max().unwrap_or(Timestamp::MIN);
+            let new =
+                second.filter(|it| it.proven_earliest <= time).map(|it| find_after(it.sequence, time)).transpose()?;
+            let [first, second, last] =
+                [first, second, new.flatten().or(second)].map(|anchor| anchor.map(|it| it.sequence));
             let before = SequenceRange::new(first.unwrap_or(0), range.first);
             let after = SequenceRange::new(range.last, last.unwrap_or(SequenceRange::ALL.last));
             let boot_ends =
@@ -38,13 +47,20 @@ impl StreamIndex<'_> {
                     .concat();
             // The entry that names the boots with the same clock precedes a boot's first anchor.
             let margin = u64::from(!boot_ends.is_empty());
-            let anchors = [first, inner[0], inner[1], last].into_iter().flatten();
+            let anchors = [first, inner[0], inner[1], second, last].into_iter().flatten();
             entries.extend(anchors.map(|sequence| SequenceRange::new(sequence.saturating_sub(margin), sequence)));
             // A last boot without an anchor is dated by the receipt of its end.
             if inner[1].is_none() && (inner[0].is_none() || !boot_ends.is_empty()) {
                 let head = self.0.find(after, Order::Descending, |_| true)?.filter(|node| !is_tombstone(node));
                 entries
                     .extend(head.map(|node| SequenceRange::new(node.get_sequences().last, node.get_sequences().last)));
+            }
+            // A first boot without an anchor is dated by the chain that its genesis entry names.
+            let genesis = SequenceRange::new(0, 0);
+            if inner[0].is_none()
+                && self.0.find(genesis, Order::Ascending, |_| true)?.is_some_and(|it| !is_tombstone(&it))
+            {
+                entries.push(genesis);
             }
             entries.extend(boot_ends);
             // In a forked chain, only the entries between an anchor and the range show that both are of one branch.
@@ -55,6 +71,25 @@ impl StreamIndex<'_> {
             next_anchor = Some(inner[1].unwrap_or(u64::MAX));
         }
         Ok(entries)
+    }
+
+    /// Returns the blocks that date `block`, without it, in ascending order.
+    pub fn list_dating_blocks(&self, block: &Summary) -> Result<Vec<BlockSummary>, SearchInterrupt> {
+        let sequences = block.range.sequences;
+        let later = SequenceRange::new(sequences.last + 1, SequenceRange::ALL.last);
+        let has_anchor = |node: &Node| node.get_times().latest_beacon > Timestamp::MIN;
+        let is_inside_boot =
+            |next: &Node| next.get_summary().last.boot == block.first.boot && !block.anchors.is_empty();
+        if let Some(next) = self.0.find(later, Order::Ascending, has_anchor)?.filter(is_inside_boot) {
+            return Ok(vec![BlockSummary(next)]);
+        }
+        let outside = SequenceRange::new(sequences.first.saturating_sub(1), later.first);
+        let entries = SequenceSet::from(self.find_anchors(&[outside])?);
+        let mut nodes = self.0.collect(SequenceRange::ALL, |node| entries.overlaps(node.get_sequences()))?;
+        nodes.retain(|node| node.get_sequences().intersect(&sequences).is_none());
+        nodes.sort_by_key(Node::get_sequences);
+        nodes.dedup_by(|next, node| next.get_sequences().first <= node.get_sequences().last);
+        Ok(nodes.into_iter().map(BlockSummary).collect())
     }
 
     /// Returns the parts of `sequences` in which a boot starts, each with the entry before it.
@@ -70,19 +105,18 @@ impl StreamIndex<'_> {
         Ok(ends)
     }
 
-    /// Returns the sequences of the last anchor entry before `sequences` and the first one after.
-    pub fn find_adjacent_anchors(&self, sequences: SequenceRange) -> Result<[Option<u64>; 2], SearchInterrupt> {
-        let earlier = SequenceRange::new(0, sequences.first);
-        let later = SequenceRange::new(sequences.last, SequenceRange::ALL.last);
-        Ok([self.find_anchor(earlier, Order::Descending)?, self.find_anchor(later, Order::Ascending)?])
-    }
-
-    fn find_anchor(&self, sequences: SequenceRange, order: Order) -> Result<Option<u64>, SearchInterrupt> {
+    /// Returns the first anchor of `sequences`, in `order`, whose beacon is later than `time`.
+    fn find_anchor(
+        &self,
+        sequences: SequenceRange,
+        order: Order,
+        time: Timestamp,
+    ) -> Result<Option<AnchorSummary>, SearchInterrupt> {
         let mut found = None;
-        let has_anchor = |node: &Node| node.get_times().latest_beacon > Timestamp::MIN;
+        let has_anchor = |node: &Node| node.get_times().latest_beacon > time;
         self.0.visit(sequences, order, has_anchor, |node| {
-            let anchors = node.get_summary().anchors.iter().map(|anchor| anchor.sequence);
-            let mut anchors = anchors.filter(|&sequence| sequences.contains(sequence) && !is_tombstone(&node));
+            let anchors = node.get_summary().anchors.iter().copied().filter(|_| !is_tombstone(&node));
+            let mut anchors = anchors.filter(|it| sequences.contains(it.sequence) && it.proven_earliest > time);
             found = if order == Order::Ascending { anchors.next() } else { anchors.next_back() };
             if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;

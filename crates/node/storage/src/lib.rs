@@ -28,6 +28,7 @@ mod index;
 mod insert;
 mod locate;
 mod log_writer;
+mod losses;
 mod range_clocks;
 mod ranges;
 mod read;

@@ -35,10 +35,7 @@ pub fn is_declared(summary: &Summary) -> bool {
     TYPES.iter().any(|(_, hash, _)| summary.types.contains(hash))
 }
 
-/// Returns whether `summary` can declare a loss that began at or before `monotonic_time` of `boot`.
-pub fn can_start_by(summary: &Summary, boot: u32, monotonic_time: u64) -> bool {
-    let first = summary.first;
-    let min_age_ns = if first.boot == boot { first.monotonic_time.saturating_sub(monotonic_time) } else { 0 };
-    first.boot <= boot
-        && TYPES.iter().any(|(_, hash, bound_ns)| min_age_ns <= *bound_ns && summary.types.contains(hash))
+/// Returns the hash of each type, and the bound in nanoseconds that it states.
+pub fn iter_types() -> impl Iterator<Item = (NameHash, u64)> {
+    TYPES.iter().map(|&(_, hash, bound_ns)| (hash, bound_ns))
 }

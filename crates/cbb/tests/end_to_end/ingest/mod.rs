@@ -86,6 +86,20 @@ async fn saves_both_branches_that_reach_different_nodes_at_once() {
 }
 
 #[tokio::test]
+async fn fork_by_a_restart_after_a_lost_write_blames_no_robot() {
+    let (cluster, mut robot) = start_robot("").await;
+    robot.record_events(3, "durable");
+    let mut restarted = robot.clone();
+    robot.record_events(2, "lost");
+    let boot = cbb_format::system::SystemEvent::Boot { last_sealed_sequence: 5 };
+    restarted.record(boot.get_type(), &boot.encode(), |header| header.boot += 1);
+    robot.connect(0).await.upload(robot.build_segment(BOOT, 7)).await.unwrap();
+    restarted.connect(0).await.upload(restarted.build_segment(BOOT, 6)).await.unwrap();
+    let fork = wait_for_findings(&cluster, &["fork"]).await.remove(0);
+    assert_eq!((&fork["sequence"], &fork["blames_robot"]), (&6.into(), &false.into()));
+}
+
+#[tokio::test]
 async fn repair_copies_the_start_of_a_third_branch() {
     let (cluster, mut robot) = start_robot("fault_injection_file = 'faults.json'").await;
     robot.record_events(3, "common");

@@ -115,6 +115,8 @@ impl RawRobot {
         let mut builder = SegmentBuilder::new(self.chain, first, self.entries[first as usize - 2].hash);
         self.entries[first as usize - 1..last as usize].iter().for_each(|entry| builder.push_entry(&entry.as_entry()));
         let RawEntry { header, hash, .. } = self.entries[last as usize - 1];
+        let boot_entries = self.entries[FIRST_EVENT as usize - 2..].iter().map(|entry| entry.header);
+        let boot_start = boot_entries.take_while(|it| it.sequence <= last).find(|it| it.boot == header.boot).unwrap();
         let seal = SealBody {
             chain: self.chain,
             sequence: last,
@@ -123,8 +125,8 @@ impl RawRobot {
             monotonic_time: header.monotonic_time,
             time_estimate: None,
             zone: "".into(),
-            zone_since_sequence: FIRST_EVENT - 1,
-            zone_since_monotonic_time: self.entries[FIRST_EVENT as usize - 2].header.monotonic_time,
+            zone_since_sequence: boot_start.sequence,
+            zone_since_monotonic_time: boot_start.monotonic_time,
             bounds: None,
         };
         builder.push_seal(&seal.sign(&self.key));

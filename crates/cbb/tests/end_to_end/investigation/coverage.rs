@@ -141,3 +141,45 @@ async fn looks_up_the_citations_of_undated_entries_that_all_context_adds() {
     let statuses = std::collections::BTreeSet::from_iter(citations.map(|it| it["status"].as_str().unwrap()));
     assert!(statuses.contains("resolved") && !statuses.contains("pending"), "{statuses:?}");
 }
+
+#[tokio::test]
+async fn loss_that_a_later_run_declares_uncovers_the_window_on_every_route() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let start = Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "brake", "zone": "aisle"})).await;
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    for _ in 0..3 {
+        record_with(&cluster, "cart", "", &[]).await;
+    }
+    assert_eq!(run_query(&cluster, &selection).await["covered"], json!(["cart"]));
+    let mut agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    let age_ms = Timestamp::now().duration_since(start).as_millis() + 60_000;
+    agent.send_request(json!({"command": "report_dropped_events", "event_count": 1, "age_ms": age_ms})).await;
+    agent.finish().await;
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    for source in [selection.as_str(), OFFLINE] {
+        assert_eq!(list_reasons(&run_query(&cluster, source).await), ["cart overflow"]);
+    }
+    let found = cluster.run(&format!("search {selection} --type brake --format json")).await.parse_json();
+    assert_eq!(list_field(&found["possibly_incomplete"], "reason"), ["overflow"]);
+}
+
+#[tokio::test]
+async fn offline_start_of_a_replacement_leaves_earlier_windows_covered() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let start = Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "brake"})).await;
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    wait_for_event_age(&cluster, "--robot cart --include-system", 2).await;
+    std::fs::remove_dir_all(cluster.get_path("cart")).unwrap();
+    cluster.run("robot enroll cart --site plant --robot-dir cart --replace").await.assert_success();
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "collision"})]).await;
+    remove_clock_file(&cluster, "cart");
+    record_with(&cluster, "cart", "", &[]).await;
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    for command in [format!("query {selection}"), format!("query {OFFLINE}"), format!("search {selection}")] {
+        let answer = cluster.run(&format!("{command} --format json")).await.parse_json();
+        assert_eq!(list_types(&answer["events"]), ["brake"], "{command}");
+    }
+    assert_eq!(run_query(&cluster, &selection).await["covered"], json!(["cart"]));
+}

@@ -73,3 +73,29 @@ async fn scoped_bundle_lacks_the_backlog_from_before_a_move() {
     let sites = cluster.run("site list --format json --config plant.toml").await.assert_success().stdout;
     assert!(!sites.contains("yard-cell"), "{sites}");
 }
+
+#[tokio::test]
+async fn zone_of_the_old_site_excludes_no_moved_robot() {
+    let (cluster, robots) = (TestCluster::start().await, ["renamed", "unchanged"]);
+    cluster.run("site create yard").await.assert_success();
+    super::location::update_map(&cluster, &[("dock", -5, 5), ("aisle", 5, 20), ("office", 20, 30)]).await;
+    for robot in robots {
+        cluster.run(&format!("robot enroll {robot} --site yard --robot-dir {robot}")).await.assert_success();
+        record_event(&cluster, robot, json!({"type": "enter", "zone": "aisle"})).await;
+    }
+    let end = Timestamp::now() + jiff::SignedDuration::from_secs(2);
+    crate::harness::wait_until("the intervals have ended", async || (Timestamp::now() > end).then_some(())).await;
+    for robot in robots {
+        cluster.run(&format!("robot move {robot} --site plant")).await.assert_success();
+    }
+    close_window(&cluster, Timestamp::now(), &robots).await;
+    record_event(&cluster, "renamed", json!({"type": "enter", "zone": "office"})).await;
+    for _ in 0..4 {
+        close_window(&cluster, Timestamp::now(), &robots).await;
+    }
+    let window = close_window(&cluster, Timestamp::now(), &robots).await;
+    cluster.run(&format!("export {window} --zone dock --output incident.cbb")).await.assert_success();
+    for answer in [run_query(&cluster, &format!("{window} --zone dock")).await, run_query(&cluster, OFFLINE).await] {
+        assert_eq!((&answer["elsewhere"], &answer["unlocated"]), (&json!(["renamed"]), &json!(["unchanged"])));
+    }
+}

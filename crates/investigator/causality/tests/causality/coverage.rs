@@ -8,6 +8,8 @@ use crate::check_seeds;
 const AVAILABLE: ChainStatus = ChainStatus {
     expired_payloads: Vec::new(),
     started_at: i64::MIN,
+    earliest_event_time: i64::MIN,
+    loss_policy: None,
     superseded_at: None,
     is_available: true,
     defects: Vec::new(),

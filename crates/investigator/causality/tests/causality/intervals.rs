@@ -11,6 +11,7 @@ const POLICY: ClockPolicy = ClockPolicy {
     earliest_plausible_time: START,
     trusts_wall_clock: false,
     carries_distant_anchors: false,
+    chain_start: cbb_causality::ChainStart::UNKNOWN,
 };
 
 #[derive(Default)]

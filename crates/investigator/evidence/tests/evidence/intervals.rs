@@ -1,10 +1,13 @@
-//! An event's interval does not depend on which distant entries are loaded with it.
+//! Which entries date an event or a declared loss.
 
-use cbb_evidence::Interval;
+use cbb_evidence::{Interval, Reason};
+use cbb_format::FindingKind;
+use cbb_format::system::SystemEvent;
 
-use crate::recorder::{evaluate_all, select};
+use crate::evaluation::list_types;
+use crate::recorder::{evaluate_all, parse, query, select};
 use crate::robot::{Input, Robot};
-use crate::{MILLISECOND, at};
+use crate::{MILLISECOND, SECOND, at};
 
 /// Returns a robot with an anchor every second. Those from second 9 to second 14 are slow, and an event lies between two.
 pub fn record_slow_anchors() -> Robot {
@@ -31,4 +34,95 @@ fn distant_anchors_change_no_interval() {
     assert!(expected.contains(at(11_500)));
     robot.segments = robot.segments[10..=13].to_vec();
     assert_eq!(get_interval(robot), expected);
+}
+
+/// Connects until 5 s, has two offline runs with an event at 11 s and 13 s, and connects again at 20 s.
+pub fn record_paused_clock(name: &str, pause: i64) -> Robot {
+    let mut robot = Robot::start(name);
+    robot.anchor(at(4000));
+    robot.shut_down(at(5000));
+    robot.pause_clock(pause);
+    robot.offline_until = at(20_000);
+    for time in [10_500, 12_500] {
+        robot.restart_agent(at(time));
+        robot.record(at(time + 500), Input::new("brake"));
+        robot.repeat_anchor(at(time + 600));
+        robot.shut_down(at(time + 700));
+    }
+    robot.restart_agent(at(20_000));
+    robot.anchor(at(20_010));
+    robot
+}
+
+#[test]
+fn later_anchor_refutes_one_that_offline_runs_repeat() {
+    for (pause, findings) in [(0, 0), (2 * SECOND, 2)] {
+        let answer = query(&[record_paused_clock("cart", pause)], select(10_900, 13_100));
+        assert_eq!(list_types(&answer), ["brake"; 2], "pause={pause}");
+        for (event, time) in answer.events().zip([11_000, 13_000]) {
+            let interval @ Interval { earliest, latest } = event.interval();
+            assert!(
+                interval.contains(at(time)) && (pause > 0 || latest - earliest < 10 * MILLISECOND),
+                "pause={pause}"
+            );
+        }
+        let kinds = Vec::from_iter(answer.get_summary().findings.iter().map(|finding| finding.kind));
+        assert_eq!(kinds, vec![FindingKind::ClockAnomaly; findings]);
+    }
+}
+
+/// Is covered until 20 s. Its next chain starts at 30 s without a connection, and ends by a power cut.
+pub fn record_offline_successor(name: &str, is_enrolled: bool) -> Robot {
+    let mut robot = Robot::start(name);
+    robot.anchor(at(1000));
+    robot.anchor(at(20_000));
+    let mut successor = if is_enrolled { Robot::enroll(name, at(29_000)) } else { robot.restart_chain(at(29_000)) };
+    successor.offline_until = at(40_000);
+    successor.boot(at(30_000));
+    successor.record(at(31_000), Input::new("collision"));
+    successor.boot(at(40_000));
+    successor.anchor(at(40_010));
+    robot.record.enrolled_chains.extend(is_enrolled.then(|| successor.get_chain()));
+    robot.add_chain(successor, at(if is_enrolled { 29_000 } else { 40_000 }));
+    robot
+}
+
+#[test]
+fn new_chain_does_not_start_before_its_enrolment_or_its_predecessor() {
+    for is_enrolled in [false, true] {
+        let robots = [record_offline_successor("cart", is_enrolled)];
+        let answer = evaluate_all(&robots, select(10_000, 14_000));
+        assert_eq!((answer.len(), &answer.get_summary().incomplete[..]), (0, &[][..]), "is_enrolled={is_enrolled}");
+        assert_eq!(list_types(&evaluate_all(&robots, select(31_000, 31_000))), ["collision"]);
+    }
+}
+
+/// Records each second until 20 s. Its next run declares at 31 s a loss of `age_s`.
+pub fn record_late_loss(name: &str, start_boot: fn(&mut Robot, i64), age_s: u64) -> Robot {
+    let mut robot = Robot::start(name);
+    (1..=20).for_each(|second| robot.anchor(at(second * 1000)));
+    robot.shut_down(at(20_500));
+    start_boot(&mut robot, at(30_000));
+    robot.anchor(at(31_000));
+    let (now, max_age_ns) = (parse(robot.segments.last().unwrap()).seals[0].body.monotonic_time, age_s * SECOND as u64);
+    robot.record_system(
+        at(31_000),
+        &SystemEvent::Loss { first_monotonic_time: now.saturating_sub(max_age_ns), max_age_ns },
+    );
+    robot.seal();
+    robot
+}
+
+#[test]
+fn declared_loss_reaches_into_an_earlier_boot() {
+    let list_spans = |start_boot, age_s| {
+        let answer = evaluate_all(&[record_late_loss("cart", start_boot, age_s)], select(10_000, 14_000));
+        let spans = answer.get_summary().incomplete.iter();
+        Vec::from_iter(spans.map(|span| (span.reason, (span.from - at(0) + SECOND / 2) / SECOND)))
+    };
+    assert_eq!(list_spans(Robot::restart_agent, 18), [(Reason::Overflow, 12)]);
+    assert_eq!(list_spans(Robot::restart_agent, 15), []);
+    // An age beyond the new clock's reading is known only as the type's bound, of 64 s or 4 s.
+    assert_eq!(list_spans(Robot::boot, 18), [(Reason::Overflow, 10)]);
+    assert_eq!(list_spans(Robot::boot, 3), []);
 }

@@ -64,6 +64,7 @@ pub struct Robot {
     boot_time: i64,
     /// The monotonic time of the latest anchor of this boot, and its bounds then.
     anchor: Option<(i64, Interval)>,
+    stored_anchor: Option<Anchor>,
     /// The first boot of the monotonic clock.
     first_boot: u32,
     builder: SegmentBuilder,
@@ -113,6 +114,7 @@ impl Robot {
             time,
             boot_time: time,
             anchor: None,
+            stored_anchor: None,
             first_boot: 0,
             builder: SegmentBuilder::default(),
         };
@@ -226,8 +228,21 @@ impl Robot {
         }
         self.anchor =
             Some((monotonic_time, Interval::new(node_time - MILLISECOND, time + request_delay + MILLISECOND)));
+        self.stored_anchor = Some(anchor);
         self.record_system(time, &SystemEvent::Anchor(anchor));
         self.seal();
+    }
+
+    /// Records the latest anchor again, as a run that does not connect does.
+    pub fn repeat_anchor(&mut self, time: i64) {
+        self.record_system(time, &SystemEvent::Clock { first_boot: self.first_boot });
+        self.record_system(time, &SystemEvent::Anchor(self.stored_anchor.unwrap()));
+        self.seal();
+    }
+
+    /// Stops the monotonic clock for `duration`, as the pause of a virtual machine does.
+    pub fn pause_clock(&mut self, duration: i64) {
+        self.boot_time += duration;
     }
 
     pub fn shut_down(&mut self, time: i64) {

@@ -157,6 +157,47 @@ fn export_locations(version: BundleVersion) -> Vec<u8> {
     file
 }
 
+/// Each robot names a zone at 1 s, moves to the site at 2 s, and then makes its reports.
+fn evaluate_moved_zones() -> Answer {
+    let create = |name, zone, reports: &[_]| {
+        create_robot(name, |robot| {
+            record_reports(robot, &[(1000, Some(zone), None)], &[]);
+            record_reports(robot, reports, &[]);
+            let stays = [("south", START, Some(at(2000))), (SITE, at(2000), None)];
+            robot.record.placements = stays.map(|(site, from, to)| Placement { site: site.into(), from, to }).into();
+        })
+    };
+    let robots = [
+        create("named-again", "aisle-9", &[(3000, Some("office"), None)]),
+        create("named-early", "aisle-9", &[(1500, Some("office"), None), (3000, None, None)]),
+        create("old-zone", "office", &[(3000, None, None)]),
+        create("old-zone-with-pose", "office", &[(3000, None, Some(65))]),
+        create("selected-zone", "bay", &[(3000, None, None)]),
+    ];
+    evaluate_all(&robots, crate::incident::select_dock())
+}
+
+#[test]
+fn zone_from_before_a_move_excludes_no_robot() {
+    let answer = evaluate_moved_zones();
+    assert_eq!(answer.get_summary().elsewhere, ["named-again", "old-zone-with-pose"]);
+    assert_eq!(answer.get_summary().unlocated, ["named-early", "old-zone"]);
+}
+
+fn export_dating() -> Vec<u8> {
+    use crate::intervals::{record_late_loss, record_offline_successor, record_paused_clock};
+    let robots = [
+        record_paused_clock("paused", 2 * crate::SECOND),
+        record_paused_clock("not-paused", 0),
+        record_offline_successor("enrolled", true),
+        record_offline_successor("restarted", false),
+        record_late_loss("loss", Robot::restart_agent, 18),
+        record_late_loss("loss-after-reboot", Robot::boot, 18),
+        record_late_loss("short-loss", Robot::boot, 3),
+    ];
+    export(&evaluate_all(&robots, select(10_000, 14_000)))
+}
+
 fn export_omitted_target() -> Vec<u8> {
     let robot = create_robot("cart", |robot| {
         let causes = [8000, 9000].map(|time| robot.record(at(time), Input::new("plan")));
@@ -193,6 +234,8 @@ impl Suite {
             0,
             export_omitted_target(),
         );
+        self.accept("moved-zones", "Zones that were named before and after a move", 0, export(&evaluate_moved_zones()));
+        self.accept("dating", "Paused clocks, offline successors and losses across a restart", 0, export_dating());
         self.accept("slow-anchors", "Events between slow anchors, beyond which there are tighter ones", 0, file);
     }
 }
