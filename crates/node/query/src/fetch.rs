@@ -76,7 +76,7 @@ fn merge_adjacent_defects(defects: &mut Vec<DefectRecord>) {
 impl Fetcher {
     /// Reads the records of `plan`.
     pub(crate) async fn fetch_segments(&self, plan: &RobotPlan) -> Result<Fetched, QueryError> {
-        let (mut is_confirmed, mut has_expired_payloads) = (plan.is_available, false);
+        let (mut is_confirmed, mut has_expired_payloads) = (plan.is_available || plan.is_window_confirmed, false);
         let mut can_repair = plan.is_available;
         // A record can straddle two portions. It is saved only if both say so.
         let mut segments = BTreeMap::new();
@@ -139,7 +139,8 @@ impl Fetcher {
         }
         merge_adjacent_defects(&mut revoked);
         merge_adjacent_defects(&mut unreadable);
-        let is_available = is_confirmed && unreadable.is_empty() && !plan.omissions.has_unreadable();
+        let is_available =
+            plan.is_available && is_confirmed && unreadable.is_empty() && !plan.omissions.has_unreadable();
         let segments = segments.into_values().collect();
         Ok(Fetched {
             segments,

@@ -140,8 +140,9 @@ impl Handlers {
                     return ShardResponse::NewerEpoch { state_version };
                 }
                 let is_up_to_date = was_up_to_date && handlers.replica.is_up_to_date(shard);
+                let intact_duration = handlers.replica.get_intact_duration(shard);
                 match result {
-                    Ok(reply) => ShardResponse::Answered { is_up_to_date, reply },
+                    Ok(reply) => ShardResponse::Answered { is_up_to_date, intact_duration, reply },
                     Err(ServiceError::TooLarge { entry_count }) => ShardResponse::TooLarge { entry_count },
                     Err(error) => ShardResponse::Failed(error.to_string()),
                 }

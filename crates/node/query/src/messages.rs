@@ -1,6 +1,7 @@
 //! The requests that a coordinating node sends to replicas.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_causality::{Area, Circle, ClockPolicy, Window, ZoneMap};
@@ -38,8 +39,8 @@ pub(crate) struct ShardRequest<R> {
 /// A replica's answer to a [`ShardRequest`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ShardResponse<T> {
-    /// Unless `is_up_to_date`, what `reply` omits is unknown, not absent.
-    Answered { is_up_to_date: bool, reply: T },
+    /// Unless `is_up_to_date`, what `reply` omits is unknown, not absent, if it was saved over `intact_duration` ago.
+    Answered { is_up_to_date: bool, intact_duration: Duration, reply: T },
     /// The shard map changed in `state_version` or earlier.
     NewerEpoch { state_version: u64 },
     /// The read needs more entries than [`Scope::max_entry_count`].

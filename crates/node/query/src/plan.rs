@@ -21,6 +21,8 @@ pub(crate) struct RobotPlan {
     pub(crate) records: Vec<StoredRecord>,
     pub(crate) presence: Option<Box<PresenceProof>>,
     pub(crate) is_available: bool,
+    /// Whether the window and any later declaration of a loss are known although it is not `is_available`.
+    pub(crate) is_window_confirmed: bool,
     pub(crate) payload_bytes: u64,
     pub(crate) has_subjects: bool,
     /// For each stream, the entries that all holders of its portions have, if they are on one branch.
@@ -138,6 +140,7 @@ impl RobotPlan {
             records: Vec::new(),
             presence: None,
             is_available,
+            is_window_confirmed: false,
             payload_bytes: 0,
             has_subjects: false,
             common_sequences: Vec::new(),
@@ -172,6 +175,12 @@ impl RobotPlan {
             plan.has_subjects |= views.iter_searches().any(|search| search.has_subjects);
             plan.payload_bytes += views.iter_searches().map(|search| search.payload_bytes).max().unwrap_or(0);
         }
+        // What the replies can lack is older than the window, so it is no part of an unbroken run across it.
+        plan.is_window_confirmed = plan.robot.chains.len() == 1
+            && matches!(streams, [(_, views)] if views.is_complete_since_window
+                && views.is_same_branch
+                && views.spans_window()
+                && views.iter_searches().all(|search| !search.is_fork_unreadable));
         plan
     }
 

@@ -171,11 +171,11 @@ impl Planner {
                 spawn_task(async move { mesh.call(spare_node, &request, SPARE_LOOKUP_TIMEOUT).await })
             });
 
-        let QuorumReplies { replies, is_quorum } = self.shards.read_quorum(shard, lookup).await?;
+        let QuorumReplies { replies, is_quorum, complete_since } = self.shards.read_quorum(shard, lookup).await?;
         let spare_reply = spare_reply.filter(|_| replies.iter().all(|(node, _)| *node != spare_node));
         let (mut streams, mut are_all_current) = (group_by_stream(replies), false);
         if let Some(reply) = spare_reply.filter(|_| streams.values().any(StreamViews::has_needed_difference))
-            && let Ok(ShardResponse::Answered { reply, is_up_to_date }) = reply.await
+            && let Ok(ShardResponse::Answered { reply, is_up_to_date, .. }) = reply.await
         {
             are_all_current = is_quorum && is_up_to_date && shard.previous.is_empty();
             for lookup in reply.into_iter().flatten() {
@@ -183,6 +183,8 @@ impl Planner {
                 views.into_iter().zip([lookup]).for_each(|(views, lookup)| views.add_spare_view(spare_node, lookup));
             }
         }
+        let is_complete_since_window = complete_since.is_some_and(|time| time <= scope.window.from);
+        streams.values_mut().for_each(|views| views.is_complete_since_window = is_complete_since_window);
         self.compare_branches(&mut streams).await;
         if are_all_current {
             let now = self.shards.cluster.platform.clock.get_wall_time();

@@ -18,6 +18,8 @@ use crate::reconcile::has_quorum;
 const METADATA_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// How long a query waits for a shard map that a replica has reported.
 const NEWER_VERSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Exceeds the error of a node's confirmed time.
+const CLOCK_MARGIN: Duration = Duration::from_secs(1);
 
 /// A shard, and an item for each of some of its robots.
 type ShardGroup<'a, T> = (&'a Shard, Vec<(Arc<Robot>, T)>);
@@ -27,10 +29,25 @@ pub(crate) struct QuorumReplies<T> {
     pub(crate) replies: Vec<(NodeId, T)>,
     /// Whether an up-to-date quorum of every replica set replied.
     pub(crate) is_quorum: bool,
+    /// Without such a quorum, a time since which everything that was acknowledged is in the replies.
+    pub(crate) complete_since: Option<i64>,
 }
 
 pub(crate) fn list_replica_sets(shard: &Shard) -> Vec<ReplicaSet> {
     shard.previous.iter().copied().chain([shard.replicas]).collect()
+}
+
+/// Returns how long a replica has been intact that makes a quorum of `shard` with an up-to-date one.
+fn find_intact_duration<T>(shard: &Shard, responses: &[(NodeId, ShardResponse<T>)]) -> Option<Duration> {
+    let answers = responses.iter().filter_map(|(node, response)| match response {
+        ShardResponse::Answered { is_up_to_date, intact_duration, .. } if shard.replicas.contains(node) => {
+            Some((*is_up_to_date, *intact_duration))
+        }
+        _ => None,
+    });
+    let (current, others): (Vec<_>, Vec<_>) = answers.partition(|(is_up_to_date, _)| *is_up_to_date);
+    let is_one_missing = shard.previous.is_empty() && current.len() + 1 == QUORUM_SIZE;
+    others.into_iter().map(|(_, duration)| duration).max().filter(|_| is_one_missing)
 }
 
 /// Addresses the shards of one version of the control state.
@@ -128,10 +145,14 @@ impl ShardClient {
         {
             return Err(QueryError::Overloaded(format!("other queries take all reads of node {node}; retry")));
         }
+        let now = self.cluster.platform.clock.get_wall_time();
+        let complete_since = find_intact_duration(shard, &responses)
+            .filter(|_| !is_quorum)
+            .map(|duration| now.saturating_sub(duration.saturating_sub(CLOCK_MARGIN).as_nanos() as i64));
         let replies = responses.into_iter().filter_map(|(node, response)| match response {
             ShardResponse::Answered { reply, .. } => Some((node, reply)),
             _ => None,
         });
-        Ok(QuorumReplies { replies: replies.collect(), is_quorum })
+        Ok(QuorumReplies { replies: replies.collect(), is_quorum, complete_since })
     }
 }

@@ -19,6 +19,8 @@ const MAX_TAIL_ENTRIES: u64 = 4096;
 pub(crate) struct StreamViews {
     pub(crate) robot_index: usize,
     pub(crate) is_same_branch: bool,
+    /// Whether the views are of no up-to-date quorum, but have all that was acknowledged since the window's start.
+    pub(crate) is_complete_since_window: bool,
     views: Vec<(NodeId, StreamLookup)>,
     /// The number of leading `views` that are from the quorum. They hold everything that was
     /// acknowledged before the query, so later views only add holders.
@@ -36,6 +38,7 @@ pub(crate) fn group_by_stream(replies: Vec<(NodeId, Vec<Vec<StreamLookup>>)>) ->
                 let create = || StreamViews {
                     robot_index,
                     is_same_branch: false,
+                    is_complete_since_window: false,
                     views: Vec::with_capacity(2),
                     quorum_count: 0,
                     in_flight: None,

@@ -1,6 +1,7 @@
 //! The handle through which the rest of a node uses the data plane.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_consensus::Control;
@@ -90,6 +91,11 @@ impl Replica {
         // The recovery task can be waiting for a dead peer when this node joins `shard`.
         self.0.is_up_to_date(&self.0.control.get_state(), shard)
             || self.0.is_up_to_date(&self.0.mark_joined_shards(), shard)
+    }
+
+    /// Returns for how long this node has lost nothing that it confirmed of `shard`, even if it is not up to date.
+    pub fn get_intact_duration(&self, shard: ShardId) -> Duration {
+        self.0.get_intact_duration(shard)
     }
 
     /// Whether this node would be up to date at once for a shard that it joins from now on.

@@ -5,6 +5,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use super::list_nodes;
 use super::workload::{Workload, query_site};
 use crate::harness::{TestCluster, list_field};
+use crate::robot_session::run_query;
 
 #[tokio::test]
 async fn rolling_restart_under_load_fails_no_query() {
@@ -89,9 +90,20 @@ async fn four_nodes_keep_recording_when_a_voter_restarts_beside_a_dead_one() {
     };
     let [dead, restarted, ..] = (0..4).filter(is_voting_replica).collect::<Vec<_>>()[..] else { panic!("{nodes:?}") };
     cluster.nodes.kill_node(dead).await.unwrap();
+    let restart_time = jiff::Timestamp::now();
     cluster.nodes.kill_node(restarted).await.unwrap();
     cluster.nodes.start_node(restarted).await.unwrap();
     workload.wait_for_progress().await;
+    // The restarted node vouches for what it has confirmed since its start, and for nothing earlier.
+    let answer = crate::harness::wait_until("a window after the restart is covered", async || {
+        let from = jiff::Timestamp::now() - jiff::SignedDuration::from_secs(3);
+        let answer = run_query(&cluster, &format!("--site plant --from {from} --to {from}")).await;
+        (answer["covered"] == serde_json::json!(["cart-0"]) && from > restart_time).then_some(answer)
+    })
+    .await;
+    assert_eq!(answer["fork_absence_confirmed"], false);
+    let answer = run_query(&cluster, &format!("--site plant --from {restart_time} --to {restart_time}")).await;
+    assert!(list_field(&answer["incomplete"], "reason").contains(&"replicas_unavailable"), "{answer}");
 
     cluster.nodes.start_node(dead).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();

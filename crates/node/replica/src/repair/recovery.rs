@@ -11,6 +11,7 @@ use cbb_control_state::{Command, ControlState, QUORUM_SIZE, ReplicaSet, Shard};
 use cbb_format::{Finding, FindingKind, NodeId, ShardId};
 use cbb_storage::DiskHealth;
 use futures::StreamExt;
+use tokio::time::Instant;
 
 use super::inventory::list_robots;
 use crate::context::Context;
@@ -30,6 +31,16 @@ pub(super) struct RecoveryState {
     confirmed_version: Option<u64>,
     /// The version with which each peer first answered after the start.
     peer_versions: BTreeMap<NodeId, u64>,
+    /// The start or the last damage. The node still holds whatever it has confirmed since.
+    intact_since: CreationTime,
+}
+
+struct CreationTime(Instant);
+
+impl Default for CreationTime {
+    fn default() -> Self {
+        Self(Instant::now())
+    }
 }
 
 impl RecoveryState {
@@ -117,6 +128,13 @@ impl Context {
     pub fn is_up_to_date(&self, state: &ControlState, shard: ShardId) -> bool {
         let is_recovered = |shard: &Arc<Shard>| self.repair.recovery.read().is_recovered(state, shard);
         self.store.get_health() != DiskHealth::Failed && state.shards.get(shard).is_some_and(is_recovered)
+    }
+
+    /// Returns for how long this node has lost nothing that it confirmed of `shard`.
+    pub(crate) fn get_intact_duration(&self, shard: ShardId) -> Duration {
+        let recovery = self.repair.recovery.read();
+        let has_lost_data = self.store.get_health() == DiskHealth::Failed || recovery.shards.get(&shard) == Some(&None);
+        if has_lost_data { Duration::ZERO } else { recovery.intact_since.0.elapsed() }
     }
 
     /// Whether this node would be up to date at once for a shard that it joins from now on.
