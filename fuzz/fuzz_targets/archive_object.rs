@@ -41,6 +41,10 @@ impl ColdTier for SingleObjectTier {
         unreachable!("the tier is not shared")
     }
 
+    fn imports_robot(&self, _: RobotId) -> bool {
+        true
+    }
+
     fn has_imported_catalog(&self) -> bool {
         true
     }

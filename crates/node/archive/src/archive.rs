@@ -147,6 +147,10 @@ impl ColdTier for Context {
         Ok(self.declare_losses(&[(stream, [sequences].into_iter().collect())].into()).await?)
     }
 
+    fn imports_robot(&self, robot: RobotId) -> bool {
+        self.cluster.list_shards().iter().any(|shard| shard.robots.binary_search(&robot).is_ok())
+    }
+
     fn has_imported_catalog(&self) -> bool {
         self.is_position_current()
     }

@@ -152,8 +152,14 @@ impl Reader {
                 return Err(StoreError::Corrupt { reason });
             }
             // A buffered read that is not being polled must not hold the import's lock.
-            let tier = tier.clone();
-            self.disk.run_detached(async move { tier.import_catalog(&[]).await }).await?;
+            let (importer, robot) = (tier.clone(), entry.summary.stream.robot);
+            let was_imported = tier.imports_robot(robot);
+            self.disk.run_detached(async move { importer.import_catalog(&[]).await }).await?;
+            // A former replica learns of no replacement, so it must neither report nor restore the object.
+            if !(was_imported && tier.imports_robot(robot)) {
+                let reason = format!("{reason}; robot {robot} is on other nodes, which may have replaced the object");
+                return Err(StoreError::Archive { reason });
+            }
         }
         let (stream, sequences, file) = (entry.summary.stream, entry.get_sequences(), entry.location.file);
         let find_extent = move |search: &mut Search<'_>| {

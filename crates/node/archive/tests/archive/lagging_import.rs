@@ -7,26 +7,34 @@ use cbb_archive::{Archive, ArchiveOptions, Backend, RetentionPlan};
 use cbb_format::{RobotId, StoredRecord};
 use cbb_platform::MemoryFileSystem;
 use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
-use cbb_storage::{InsertOutcome, Priority, Store, StoreConfig};
+use cbb_storage::{InsertOutcome, Priority, Store, StoreConfig, StoreError};
 use object_store::memory::InMemory;
 use tokio::time::timeout;
 
 use crate::passes::archive_records;
 use crate::retention::set_receipt;
-use crate::single_node::open_node;
+use crate::single_node::{SingleShard, open_node_in};
 
 /// The clock is paused, so this elapses only if every task is blocked.
 const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns the lagging node, and the records that another node has kept in objects of `object_bytes`.
 async fn open_lagging_node(object_bytes: usize) -> (Store, Archive, Vec<StoredRecord>, TestChain) {
+    open_lagging_node_in(SingleShard::default(), object_bytes).await
+}
+
+async fn open_lagging_node_in(
+    cluster: SingleShard,
+    object_bytes: usize,
+) -> (Store, Archive, Vec<StoredRecord>, TestChain) {
     let objects = Arc::new(InMemory::new());
-    let open = |seed, options| {
+    let open = |cluster, seed, options| {
         let platform = create_memory_platform(&MemoryFileSystem::default(), seed);
-        open_node(platform, StoreConfig::new("/store"), Backend::new_shared(objects.clone(), ""), options)
+        open_node_in(cluster, platform, StoreConfig::new("/store"), Backend::new_shared(objects.clone(), ""), options)
     };
-    let (store, archive) = open(1, ArchiveOptions::default()).await;
-    let (primary_store, primary) = open(2, ArchiveOptions { object_bytes, ..ArchiveOptions::default() }).await;
+    let (store, archive) = open(cluster, 1, ArchiveOptions::default()).await;
+    let (primary_store, primary) =
+        open(SingleShard::default(), 2, ArchiveOptions { object_bytes, ..ArchiveOptions::default() }).await;
     // The records exceed one page of a pass, so that small objects split their extent.
     let mut chain = TestChain::new(0);
     chain.append_event("note", b"expires".to_vec());
@@ -60,4 +68,14 @@ async fn insert_that_is_compared_with_a_deleted_object_imports_its_replacement()
         }
         assert_eq!(timeout(DEADLOCK_TIMEOUT, insert).await.unwrap().unwrap(), [InsertOutcome::Duplicate]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_replica_reports_no_damage_for_an_object_that_retention_has_replaced() {
+    let cluster = SingleShard::default();
+    let has_moved = cluster.has_moved.clone();
+    // The cluster panics if damage is reported.
+    let (store, _archive, _, chain) = open_lagging_node_in(cluster, ArchiveOptions::default().object_bytes).await;
+    has_moved.set(()).unwrap();
+    assert!(matches!(read_stream(&store, &chain.stream).await, Err(StoreError::Archive { .. })));
 }

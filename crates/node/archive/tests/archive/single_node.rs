@@ -30,11 +30,16 @@ pub struct SingleShard {
     pub losses: Arc<parking_lot::Mutex<StreamSequences>>,
     /// Planning a pass never ends while this is locked.
     pub registry_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Set once the shard has moved to other nodes.
+    pub has_moved: Arc<OnceLock<()>>,
 }
 
 #[async_trait::async_trait]
 impl Cluster for SingleShard {
     fn list_shards(&self) -> Vec<ShardView> {
+        if self.has_moved.get().is_some() {
+            return Vec::new();
+        }
         let (id, robots) = (ShardId(1), (0..ROBOT_COUNT).map(RobotId).collect());
         vec![ShardView { id, robots, ancestors: Vec::new(), relatives: vec![id], is_primary: true }]
     }

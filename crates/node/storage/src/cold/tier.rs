@@ -83,6 +83,9 @@ pub trait ColdTier: Send + Sync {
         Ok(())
     }
 
+    /// Whether an import reads the catalogue of `robot`. It does not once the robot's shard has left this node.
+    fn imports_robot(&self, robot: RobotId) -> bool;
+
     /// Whether the store has a position in the catalogue that is still valid.
     fn has_imported_catalog(&self) -> bool;
 
