@@ -183,3 +183,35 @@ async fn archive_without_a_marker_is_adopted_only_where_its_objects_are() {
     let answer = run_query(&cluster, expected["selection"].as_str().unwrap()).await;
     assert_eq!(list_recorded_fields(&answer), expected["events"]);
 }
+
+/// Replaces each sealed stream of a stopped node by one tombstone, as the retention of release 0.1.0 did.
+async fn delete_without_boundary_entry(data_directory: &Path) {
+    let config = cbb_storage::StoreConfig::new(data_directory.join("store"));
+    let store = cbb_storage::Store::open(cbb_platform::Platform::system(), config).await.unwrap();
+    for stream in store.list_all_streams() {
+        let summaries = store.read_summaries(&stream.key, cbb_format::SequenceRange::ALL).await.unwrap();
+        if summaries.iter().any(|summary| summary.flags.intersects(cbb_format::SummaryFlags::SHUTDOWN)) {
+            let mut merged = summaries[0].clone();
+            summaries[1..].iter().for_each(|summary| merged.merge(summary));
+            store.remove_robot(stream.key.robot).await.unwrap();
+            let tombstone = cbb_format::StoredRecord::new_tombstone(merged);
+            store.insert(vec![tombstone], cbb_storage::Priority::Bulk).await.unwrap();
+        }
+    }
+    store.close().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the window after the tombstone is expired")]
+async fn known_issue_tombstone_of_0_1_0_makes_a_later_window_expired() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    record_with(&cluster, "cart", "", &[json!({"type": "lidar"})]).await;
+    cluster.nodes.stop().await.unwrap();
+    for index in 0..3 {
+        delete_without_boundary_entry(cluster.nodes.get_node_data_directory(index)).await;
+    }
+    restart_nodes(&cluster, |_| ()).await;
+    let selection = close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    let reasons = list_reasons(&run_query(&cluster, &selection).await);
+    assert!(reasons.iter().all(|reason| reason != "cart expired"), "the window after the tombstone is expired");
+}
