@@ -3,9 +3,11 @@
 use axum::extract::State;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
 use cbb_api::access::Permission;
 use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, RefusedSegment, SalvageRequest, SalvageResponse};
 use cbb_replica::SubmitError;
+use cbb_server::history::{ExpiryMatch, match_expired_entries};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
@@ -15,6 +17,8 @@ use crate::lookup::{find_robot, get_site_name};
 use crate::{AppState, HttpError, Json, Principal};
 
 const MAX_CONCURRENT_SEGMENTS: usize = 64;
+const EXPIRED_CAUSE: &str = "retention has deleted the entries at these sequences; \
+    if the spool has other events there, or to store them again, add --include-expired";
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(salvage_segments))
@@ -38,21 +42,31 @@ async fn salvage_segments(
             "segment_count={segment_count} is above the limit of {MAX_SALVAGED_SEGMENTS}"
         )));
     }
-    let segments = (request.segments_base64.iter().map(|text| BASE64_STANDARD.decode(text)))
+    let segments = (request.segments_base64.iter().map(|text| BASE64_STANDARD.decode(text).map(Bytes::from)))
         .collect::<Result<Vec<_>, _>>()
         .map_err(|error| HttpError::invalid_input(format!("invalid segments_base64: {error}")))?;
-    let details = json!({ "robot": request.robot, "segment_count": segment_count });
+    let details =
+        json!({ "robot": request.robot, "segment_count": segment_count, "include_expired": request.include_expired });
     state.record_audit(&principal, "robot.salvage", Some(site), &details).await?;
 
-    let submit = |segment: Vec<u8>| state.node.replica.submit_segment(robot.id, segment.into(), &principal.name);
-    let mut segments = segments.into_iter();
+    let matches = (match_expired_entries(&state.node, robot.id, segments.clone()).await)
+        .map_err(|cause| HttpError::unavailable(format!("cannot check which entries have expired: {cause}")))?;
+    let (replica, user, include_expired) = (&state.node.replica, &principal.name, request.include_expired);
+    let submit = |(segment, expiry): (Bytes, ExpiryMatch)| async move {
+        match expiry {
+            ExpiryMatch::Proven => Ok(()),
+            ExpiryMatch::Probable if !include_expired => Err(SubmitError::Invalid(EXPIRED_CAUSE.into())),
+            _ => replica.submit_segment(robot.id, segment, user).await.map(drop),
+        }
+    };
+    let mut segments = segments.into_iter().zip(matches);
     let first_result = stream::iter(segments.next()).then(submit);
     let results = first_result.chain(stream::iter(segments).map(submit).buffered(MAX_CONCURRENT_SEGMENTS));
     let mut results = std::pin::pin!(results.enumerate());
     let mut refused = Vec::new();
     while let Some((index, result)) = results.next().await {
         match result {
-            Ok(_) => {}
+            Ok(()) => {}
             Err(SubmitError::Invalid(cause)) => refused.push(RefusedSegment { index, cause }),
             Err(SubmitError::Unavailable(cause)) => return Err(HttpError::unavailable(cause)),
         }

@@ -16,16 +16,19 @@ pub struct SalvageRequest {
     pub robot: String,
     /// Encoded segments. One without a seal is saved as an unsealed tail.
     pub segments_base64: Vec<String>,
+    /// Also saves segments that appear to be copies of entries that retention has deleted. By default they are refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_expired: bool,
 }
 
 /// Every segment that is not listed as refused is saved.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SalvageResponse {
-    /// The segments that failed verification.
+    /// The segments that failed verification, or that have expired.
     pub refused: Vec<RefusedSegment>,
 }
 
-/// A segment that failed verification.
+/// A segment that is not saved.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RefusedSegment {
     /// Its index in the request.

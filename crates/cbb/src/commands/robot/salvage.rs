@@ -28,6 +28,9 @@ pub struct Arguments {
     /// The robot's name, if robot.toml is lost
     #[arg(long, value_name = "NAME")]
     robot: Option<String>,
+    /// Also upload what appears to be a copy of entries that retention has deleted
+    #[arg(long)]
+    include_expired: bool,
 }
 
 /// Sends segments in batches. A batch has one chain and key, so that a node has registered those
@@ -90,7 +93,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     };
     let mut uploader = Uploader {
         client: context.create_client()?,
-        request: SalvageRequest { robot, segments_base64: Vec::new() },
+        request: SalvageRequest { robot, segments_base64: Vec::new(), include_expired: arguments.include_expired },
         batch_ranges: Vec::new(),
         batch_signer: None,
         batch_bytes: 0,

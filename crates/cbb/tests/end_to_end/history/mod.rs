@@ -11,6 +11,7 @@ mod losses;
 mod orphans;
 mod restore;
 mod retention;
+mod salvage;
 mod seaweed;
 mod tiers;
 mod unreadable;

@@ -1,11 +1,13 @@
 //! Connects the cold tier to the control plane: shards, retention, holds and operators' jobs.
 
 mod adoption;
+mod expired_copies;
 mod hold_check;
 mod holds;
 mod indexed_objects;
 pub mod jobs;
 mod losses;
+mod replica_calls;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
@@ -22,6 +24,7 @@ use cbb_format::{
 };
 use cbb_platform::Platform;
 use cbb_storage::{DamageReport, Store};
+pub use expired_copies::{ExpiryMatch, match_expired_entries};
 pub use hold_check::list_expired_robots;
 pub use holds::convert_hold;
 
@@ -71,6 +74,7 @@ pub(crate) fn connect_node(node: &Arc<Node>) {
     let _ = node.history.cluster.node.set(Arc::downgrade(node));
     jobs::register_handler(node);
     hold_check::register_handler(node);
+    expired_copies::register_handler(node);
     adoption::register_handler(node);
     indexed_objects::register_handler(node);
 }

@@ -1,0 +1,41 @@
+//! Salvage of spools whose entries have expired.
+
+use super::*;
+
+async fn count_payloads(cluster: &TestCluster, start: Timestamp, event_type: &str) -> usize {
+    let answer = run_query(cluster, &format!("--site plant --from {start} --to {}", get_shifted_time(3))).await;
+    let events = answer["events"].as_array().unwrap().iter();
+    events.filter(|event| event["type"] == event_type && event["redacted"] != true).count()
+}
+
+#[tokio::test]
+async fn salvage_of_an_old_copy_revives_no_expired_payload() {
+    let (cluster, start) = (start_with_robots(NO_ARCHIVE, &["cart"]).await, Timestamp::now());
+    record_with(&cluster, "cart", "", &[]).await;
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "lidar", "payload": 1})]).await;
+    crate::robot_faults::copy_directory(&cluster.get_path("cart"), &cluster.get_path("copy"));
+    record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
+    assert_eq!(count_payloads(&cluster, start, "lidar").await, 1);
+    // The first rule keeps the headers, which prove that the copy is a duplicate.
+    for (day_count, rule, last_type, exit_status) in [(1, "--type lidar", "lidar", 0), (2, "--other-types", "brake", 3)]
+    {
+        cluster.run(&format!("retention set {rule} --max-age 1s")).await.assert_success();
+        advance_clocks(&cluster, day_count).await;
+        cluster.run("retention apply").await.assert_success();
+        assert_eq!(count_payloads(&cluster, start, last_type).await, 0);
+        let output = cluster.run("robot salvage copy").await;
+        assert_eq!(count_payloads(&cluster, start, "lidar").await, 0, "{rule}");
+        match exit_status {
+            0 => drop(output.assert_success()),
+            _ => drop(output.assert_error(exit_status, "retention has deleted")),
+        }
+    }
+
+    // The copy continues at deleted sequences, with later clocks.
+    record_with(&cluster, "copy", "--offline", &[json!({"type": "impact", "payload": 2})]).await;
+    cluster.run("robot salvage copy").await.assert_error(3, "retention has deleted");
+    assert_eq!(count_payloads(&cluster, start, "impact").await, 1);
+    assert_eq!(count_payloads(&cluster, start, "lidar").await, 0);
+    cluster.run("robot salvage copy --include-expired").await.assert_success();
+    assert_eq!(count_payloads(&cluster, start, "lidar").await, 1);
+}
