@@ -18,3 +18,10 @@ it moved to have started.
 
 **Test.** `restore_reads_new_and_moved_shards_from_the_nodes_that_have_their_data`, and
 `surviving_disk_returns_a_labelled_site_and_a_longer_retention_rule`.
+
+## A second cause
+
+The control of another test then showed the same for a robot that returns into a shard of the backup: two new disks had
+recovered that shard a moment earlier, and called the robot `not_sealed` until their next comparison. No shard is
+recovered before the restore is complete now, so until then every answer says `replicas_unavailable`. The test is
+`new_disks_do_not_answer_for_a_robot_that_a_surviving_disk_adds_to_their_shard`.

@@ -233,6 +233,10 @@ impl Context {
         announced_peers: &BTreeSet<NodeId>,
         generation: u64,
     ) {
+        // Until then a disk can add robots to the shard, of which a recovered node would wrongly hold everything.
+        if state.is_being_restored() {
+            return;
+        }
         let was_up_to_date = self.is_up_to_date(state, shard.id);
         let has_recovered_fences = self.has_recovered_fences(state, shard);
         // After a restore from a backup, no peer knows what the archive holds.

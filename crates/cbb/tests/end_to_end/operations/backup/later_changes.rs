@@ -153,3 +153,23 @@ async fn enrolment_after_a_restore_waits_for_the_disk_that_may_know_the_robot() 
     assert_eq!(run_query(&cluster, &select_since(start)).await["registry_confirmed"], true);
     wait_for_event(&cluster, start, "plant", "cart").await;
 }
+
+#[tokio::test]
+async fn new_disks_do_not_answer_for_a_robot_that_a_surviving_disk_adds_to_their_shard() {
+    let (cluster, start) = (TestCluster::start().await, Timestamp::now());
+    enroll_robot(&cluster, "gate").await;
+    cluster.run("backup --output backup").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    record_everywhere(&cluster, "cart").await;
+    cluster.nodes.stop_node(2).await.unwrap();
+    for index in 0..2 {
+        destroy_node(&cluster, index).await;
+    }
+    restore_cluster(&cluster).await;
+    let query = json!({"selection": {"site": "plant", "from": start.to_string(), "to": Timestamp::now().to_string()}});
+    for index in 0..3 {
+        let answer: Value =
+            cluster.nodes.client().with_single_endpoint(index).post_json("/v1/query", &query).await.unwrap();
+        assert_eq!(list_field(&answer["events"], "type"), ["cart"], "{answer}");
+    }
+}
