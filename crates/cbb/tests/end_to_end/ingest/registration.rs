@@ -58,21 +58,41 @@ async fn lists_the_saved_events_of_a_chain_without_its_genesis_entry() {
     assert_types(&cluster, &["offline", "online"]).await;
 }
 
-#[tokio::test]
-async fn genesis_entry_takes_a_chain_from_the_robot_that_claimed_it() {
-    let cluster = start_cluster(3).await;
-    let intruder = RawRobot::enroll(&cluster, "intruder").await;
-    wipe_spool(&cluster);
-    run_boot(&cluster, "--offline", &["offline"]).await;
+/// Lets another robot seal and upload the last segment of the spool, and so register its chain.
+async fn claim_chain(cluster: &TestCluster) {
+    let intruder = RawRobot::enroll(cluster, "intruder").await;
     let spool = SalvagedSpool::open(&Platform::system(), &cluster.get_path("cart")).unwrap();
-    let segment = Segment::parse(spool.iter_sealed_segments().last().unwrap().unwrap().bytes.unwrap()).unwrap();
+    let segments = spool.iter_sealed_segments().filter_map(|segment| segment.unwrap().bytes);
+    let segment = Segment::parse(segments.last().unwrap()).unwrap();
     let claim = segment.replace_seals(&[segment.get_final_seal().unwrap().body.clone().sign(&intruder.key)]);
     let mut connection = intruder.connect(0).await;
     wait_until("the claim is saved", async || connection.upload(claim.clone()).await.ok()).await;
+}
 
+#[tokio::test]
+async fn genesis_entry_takes_a_chain_from_the_robot_that_claimed_it() {
+    let cluster = start_cluster(3).await;
+    wipe_spool(&cluster);
+    run_boot(&cluster, "--offline", &["offline"]).await;
+    claim_chain(&cluster).await;
     cluster.run("robot salvage cart").await.assert_success();
     run_boot(&cluster, "", &["online"]).await;
     assert_types(&cluster, &["offline", "online"]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "belongs to another robot")]
+async fn known_issue_claim_blocks_a_chain_without_its_genesis_entry() {
+    let cluster = start_cluster(3).await;
+    wipe_spool(&cluster);
+    lose_boot(&cluster, &[], &["offline"]).await;
+    claim_chain(&cluster).await;
+    wait_until("the event is listed", async || {
+        let output = cluster.run("robot salvage cart").await;
+        assert!(!output.stderr.contains("belongs to another robot"), "{}", output.stderr);
+        (list_field(&query_events(&cluster).await, "type") == ["offline"]).then_some(())
+    })
+    .await;
 }
 
 /// The stores then hold records whose chain and keys no registry has, as earlier releases left them.

@@ -145,14 +145,17 @@ async fn rotated_keys_serve_running_robots_offline_robots_and_stopped_peers() {
     cluster.run("verify all.cbb --trust-root cluster/trust-root.json").await.assert_success();
 }
 
-#[tokio::test]
-async fn node_whose_old_disk_lacks_a_later_member_saves_nothing_in_the_old_epoch() {
+async fn record_scan(cluster: &TestCluster, options: &str) -> crate::harness::Output {
+    crate::robot_session::run_agent(cluster, "cart", options, r#"{"type": "scan"}"#).await
+}
+
+/// Returns a cluster of four in which only two nodes run, and neither's disk knows of the fourth node or of the move to it.
+async fn start_outdated_nodes(has_old_identity: bool) -> TestCluster {
     let mut cluster = TestCluster::start().await;
     crate::robot_session::enroll_robot(&cluster, "cart").await;
-    let run_agent = async |cluster: &TestCluster, options| {
-        crate::robot_session::run_agent(cluster, "cart", options, r#"{"type": "scan"}"#).await
-    };
-    run_agent(&cluster, "").await.assert_success();
+    record_scan(&cluster, "").await.assert_success();
+    let identity_path = cluster.nodes.get_node_config(0).identity_file.clone();
+    let identity = std::fs::read(&identity_path).unwrap();
     let (directory, copy) = (cluster.nodes.get_node_data_directory(0).to_owned(), cluster.get_path("old-disk"));
     cluster.nodes.stop_node(0).await.unwrap();
     assert!(tokio::process::Command::new("cp").arg("-a").args([&directory, &copy]).status().await.unwrap().success());
@@ -171,12 +174,28 @@ async fn node_whose_old_disk_lacks_a_later_member_saves_nothing_in_the_old_epoch
     cluster.nodes.stop().await.unwrap();
     std::fs::remove_dir_all(&directory).unwrap();
     std::fs::rename(copy, directory).unwrap();
+    if has_old_identity {
+        std::fs::write(identity_path, identity).unwrap();
+    }
     for index in [0, 2] {
         cluster.nodes.start_node(index).await.unwrap();
     }
-    assert_eq!(run_agent(&cluster, "--drain-timeout 10").await.status, 3);
+    cluster
+}
+
+#[tokio::test]
+async fn node_whose_old_disk_lacks_a_later_member_saves_nothing_in_the_old_epoch() {
+    let cluster = start_outdated_nodes(false).await;
+    assert_eq!(record_scan(&cluster, "--drain-timeout 10").await.status, 3);
     for index in [1, 3] {
         cluster.nodes.start_node(index).await.unwrap();
     }
-    run_agent(&cluster, "").await.assert_success();
+    record_scan(&cluster, "").await.assert_success();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the old epoch acknowledged an event")]
+async fn known_issue_node_with_an_old_disk_and_identity_saves_in_the_old_epoch() {
+    let cluster = start_outdated_nodes(true).await;
+    assert_ne!(record_scan(&cluster, "--drain-timeout 150").await.status, 0, "the old epoch acknowledged an event");
 }

@@ -113,6 +113,16 @@ fn skips_an_attachment_of_any_size_and_private_records() {
 }
 
 #[test]
+fn reports_a_file_that_ends_in_an_attachment_without_a_checksum() {
+    let file = encode_recording(WriteOptions::new());
+    let header = &file[..17 + usize::from(file[9])];
+    for (start, length) in [(mcap::MAGIC, 32), (header, 32), (header, 10)] {
+        let file = [start, &[op::ATTACHMENT], &32_u64.to_le_bytes(), &[0; 32][..length]].concat();
+        assert!(MessageReader::new(&file[..]).read_message().is_err());
+    }
+}
+
+#[test]
 fn refuses_a_string_that_exceeds_its_record_before_reserving_it() {
     let file = encode_recording(WriteOptions::new().use_chunks(false).calculate_data_section_crc(false));
     for (text, expected) in [("Speed", "schema"), ("/speed", "channel"), ("value", "channel metadata")] {
