@@ -18,7 +18,8 @@ incomplete.
 
 ## Cost
 
-A vehicle's clock that steps back by less than its interval between states gives such a span too. A delay that is
+A vehicle's clock that steps back by less than its interval between states gives such spans too, for 30 s.
+After that time a delay counts as such a step. A delay that is
 constant from the start, or of a vehicle whose timestamps do not advance, goes unnoticed.
 
 ## Test

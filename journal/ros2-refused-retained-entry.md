@@ -14,13 +14,16 @@ Each is recorded once, and nothing repeated it.
 ## Fix
 
 The last entry of each type and source is recorded again every 2 s until it is accepted. The node does not wait for
-tokens, so it compares the agent's status: a refusal, a new boot or a new chain makes the entries concerned due again.
+tokens, so the agent's client notes the response to each last retained event. A new chain, or a new boot within 5 s of
+an entry, also repeats it.
+
+The first fix read the agent's count of refusals instead. A second independent test showed that another program's
+invalid fields then repeated an accepted map without end.
 
 ## Cost
 
-Another producer's refusal in the same half second repeats an entry needlessly. A `RecordingPublisher` repeats only what
-was refused within its response timeout.
+A restart of the agent can repeat a latched message once, needlessly.
 
 ## Test
 
-`test_refused_latched_message_is_recorded_again` and `test_oversized_latched_message_is_recorded_once`.
+`test_refused_latched_message_is_recorded_again` and `test_accepted_latched_message_is_recorded_once`.

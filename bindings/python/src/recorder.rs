@@ -201,6 +201,12 @@ impl Recorder {
         python.detach(|| recorder.record_schema(event_type, &schema)).map_err(convert_error)
     }
 
+    #[pyo3(signature = (event_type, source = None))]
+    fn is_retained_event_lost(&self, python: Python<'_>, event_type: &str, source: Option<&str>) -> PyResult<bool> {
+        let recorder = self.get_recorder()?;
+        Ok(python.detach(|| recorder.is_retained_event_lost(event_type, source)))
+    }
+
     #[pyo3(signature = (event_count, age = 0.0))]
     fn report_dropped_events(&self, python: Python<'_>, event_count: u64, age: f64) -> PyResult<()> {
         let (recorder, age) = (self.get_recorder()?, convert_timeout(age)?);

@@ -33,7 +33,7 @@ import cbb
 from cbb.ros2 import RecordingPublisher, TokenSubscription, TopicRecorder
 from cbb.ros2.continuity import ContinuityChecker
 from cbb.ros2.retained_entries import RETRY_INTERVAL_SECONDS
-from cbb.ros2.topic_reader import MAX_PAYLOAD_BYTES, SUBSCRIPTION_DEPTH
+from cbb.ros2.topic_reader import SUBSCRIPTION_DEPTH
 
 EXAMPLE = REPOSITORY / "bindings/python/examples/ros2_reaction.py"
 LATCHED = QoSProfile(depth=1, durability=DurabilityPolicy.TRANSIENT_LOCAL)
@@ -557,21 +557,49 @@ def test_refused_latched_message_is_recorded_again(
         wait_for_texts_in_force(fleet, node, [new_text])
 
 
-def test_oversized_latched_message_is_recorded_once(fleet: Fleet, node: Any) -> None:
-    node.create_publisher(String, "/map", LATCHED).publish(String(data="x" * MAX_PAYLOAD_BYTES))
-    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
-        # Like a recorder that does not wait for the agent, it returns no token.
-        record_event = mock.Mock(side_effect=lambda *a, **k: recorder.record(*a, **k) and None)
-        topic_recorder = TopicRecorder(
-            node, mock.Mock(wraps=recorder, record=record_event), ["/map"]
-        )
+@pytest.mark.filterwarnings("ignore:recorded type")
+@pytest.mark.parametrize("text_bytes", [1, 8 << 20], ids=["small", "oversized"])
+def test_accepted_latched_message_is_recorded_once(
+    fleet: Fleet, node: Any, text_bytes: int
+) -> None:
+    node.create_publisher(String, "/map", LATCHED).publish(String(data="x" * text_bytes))
+    with cbb.Recorder.connect(fleet.start_agent("cart")[1], response_timeout=0) as recorder:
+        proxy = mock.Mock(wraps=recorder)
+        topic_recorder = TopicRecorder(node, proxy, ["/map"])
         topic_recorder.check_recorder()
-        with pytest.warns(RuntimeWarning, match="payload"):
-            spin_until(node, "it is recorded", lambda: record_event.call_count)
+        spin_until(node, "it is recorded", lambda: proxy.record.call_count)
+        recorder.record("unrelated", pose=(float("nan"), 0, 0))
+        recorder.flush()
         topic_recorder.check_recorder()
         time.sleep(RETRY_INTERVAL_SECONDS)
         topic_recorder.close()
-    assert record_event.call_count == 1
+    assert proxy.record.call_count == 1
+
+
+def test_publisher_that_ends_between_two_polls_is_declared(fleet: Fleet, node: Any) -> None:
+    node.create_subscription(String, "/stop", lambda _: None, 10)
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        proxy = mock.Mock(wraps=recorder)
+        TopicRecorder(node, proxy, ["/stop"])
+        spin_until(node, "it is subscribed", lambda: node.count_subscribers("/stop") == 2)
+        proxy.reset_mock()
+        node.destroy_publisher(node.create_publisher(String, "/stop", 10))
+        spin_until(node, "it is declared", lambda: proxy.report_dropped_events.call_count)
+
+
+@pytest.mark.parametrize(("qos", "expected"), [(QoSProfile(depth=1), 97), (BEST_EFFORT, -3)])
+def test_late_first_message_of_a_reliable_publisher_declares_a_short_span(
+    monkeypatch: pytest.MonkeyPatch, qos: Any, expected: float
+) -> None:
+    clock, report_loss = mock.Mock(), mock.Mock()
+    monkeypatch.setattr("cbb.ros2.continuity.time", clock)
+    checker = ContinuityChecker(report_loss, 0)
+    for seconds in (0, 2, 100):
+        clock.monotonic.return_value = seconds
+        checker.update_publishers({b"publisher": mock.Mock(qos_profile=qos)})
+    info = {"publication_sequence_number": 2, "received_timestamp": 1, "source_timestamp": 1}
+    checker.check_message(b"publisher", info, 100, False)
+    assert [call.args[1] for call in report_loss.call_args_list] == [-3, expected]
 
 
 @pytest.mark.xfail(reason="a reliable subscription must acknowledge", raises=RuntimeError)

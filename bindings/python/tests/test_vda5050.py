@@ -1,14 +1,18 @@
 """The VDA 5050 bridge, against a real Mosquitto on loopback."""
 
+import contextlib
 import getpass
+import itertools
 import json
 import os
+import signal
 import socket
 import subprocess
+import threading
 import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import jsonschema
 import paho.mqtt.client
@@ -253,3 +257,59 @@ def test_bridge_is_incomplete_while_a_vehicles_connection_is_broken(fleet: Fleet
     assert list_present_reasons(fleet) == {"overflow"}
     publish_message(port, "7/connection", {"connectionState": "OFFLINE"})
     wait_until_covered(fleet, port)
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_restarted_bridge_declares_a_skip_since_the_previous_run(
+    fleet: Fleet, stop_signal: int
+) -> None:
+    port = find_free_port()
+    start_broker(fleet, port)
+    bridge = start_bridge(fleet, port)
+    publish_message(port, "7/state", {"headerId": 3})
+    instant = wait_until_covered(fleet, port)
+    wait_until_covered(fleet, port)
+    checkpoint = fleet.directory / fleet.robots[0] / "vda5050.json"
+    wait_until("it is saved", lambda: checkpoint.exists() and "state" in checkpoint.read_text())
+    bridge.send_signal(stop_signal)
+    bridge.wait()
+    assert isinstance(bridge.args, tuple)
+    fleet.start_process(*bridge.args)
+    wait_for_events(fleet, "vda5050.broker", 2)
+    publish_message(port, "7/state", {"headerId": 44})
+    wait_until("the skip is declared", lambda: has_overflow(fleet, instant))
+
+
+def read_packet(stream: BinaryIO) -> tuple[int, bytes]:
+    """Return the type and the body of an MQTT packet of under 128 bytes."""
+    header, length = stream.read(2)
+    return header >> 4, stream.read(length)
+
+
+def test_bridge_is_covered_again_after_the_broker_dropped_responses(fleet: Fleet) -> None:
+    connect, subscribe, unsubscribe, ping = 1, 8, 10, 12
+    topic, requested_qos = b"uagv/v2/acme/7/state", []
+
+    def serve_bridge(listener: socket.socket) -> None:
+        with listener.accept()[0] as connection, contextlib.suppress(OSError, ValueError):
+            stream = connection.makefile("rb")
+            for index in itertools.count():
+                packet_type, body = read_packet(stream)
+                if packet_type == connect:
+                    connection.sendall(b"\x20\x02\0\0")
+                elif packet_type == subscribe:
+                    requested_qos.append(body[-1])
+                    connection.sendall(b"\x90\x04" + body[:2] + b"\0\0")
+                elif packet_type == ping:
+                    connection.sendall(b"\xd0\0")
+                elif packet_type == unsubscribe and index > 20:
+                    state = bytes([0x30, len(topic) + 4, 0, len(topic)]) + topic + b"{}"
+                    connection.sendall(b"\xb0\x02" + body[:2] + state)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve_bridge, args=[listener], daemon=True).start()
+        start_bridge(fleet, listener.getsockname()[1])
+        wait_for_events(fleet, "vda5050.state", 1)
+        wait_until("the bridge is covered", lambda: not list_present_reasons(fleet))
+    # With a higher one, a broker's queue of unacknowledged messages hides their delay.
+    assert requested_qos == [0]

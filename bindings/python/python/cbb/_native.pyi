@@ -74,6 +74,9 @@ class Recorder:
     ) -> None:
         """Record the schema of the payloads of `event_type`, with MCAP's names for encodings."""
 
+    def is_retained_event_lost(self, event_type: str, source: str | None = None) -> bool:
+        """Return whether the agent refused or lost the last such event, also after its call."""
+
     def report_dropped_events(self, event_count: int, age: float = 0.0) -> None:
         """Declare events as lost since `age` seconds ago. 0 with an age is an unknown number."""
 

@@ -1,6 +1,6 @@
 //! A client of the agent's socket that a stalled or absent agent never blocks.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Read};
 use std::num::NonZeroU64;
 use std::os::unix::net::UnixStream;
@@ -31,10 +31,15 @@ const MIN_STATED_AGE: Duration = Duration::from_millis(10);
 /// marked as `queued`, so that the agent declares a loss if this process ends with further requests in its buffer.
 const CONGESTED_REQUEST_COUNT: usize = 32;
 const CONGESTED_BYTES: usize = 32 << 10;
+/// The number of types and sources whose unconfirmed retained events are tracked.
+const MAX_RETAINED_KEY_COUNT: usize = 1024;
 /// The blank bytes after a request's opening brace, which `"age_ms":N,"queued":true,` replaces when it is sent.
 const AGE_FIELD_BYTES: usize = 48;
 /// How long a call in a burst polls for its response before it sleeps.
 const RESPONSE_POLL_DURATION: Duration = Duration::from_micros(50);
+
+/// The type of a retained event, and its source unless that is the recorder's.
+pub(crate) type RetainedKey = (String, Option<String>);
 
 struct Request {
     id: u64,
@@ -85,6 +90,8 @@ struct Connection {
     inputs: BTreeSet<String>,
     /// The timeout that each new stream with inputs sets.
     input_timeout_ms: Option<NonZeroU64>,
+    /// The request id of each last retained event that the agent has not confirmed, or `None` if it is lost.
+    unconfirmed_retained: BTreeMap<RetainedKey, Option<u64>>,
     has_retry_thread: bool,
     last_call_end: Instant,
 }
@@ -110,6 +117,7 @@ impl AgentClient {
             dropped_events: None,
             inputs: BTreeSet::new(),
             input_timeout_ms: None,
+            unconfirmed_retained: BTreeMap::new(),
             has_retry_thread: false,
             last_call_end: Instant::now(),
         };
@@ -118,12 +126,21 @@ impl AgentClient {
 
     /// Sends one event, which happened `age` ago. Returns `None` if it is queued but not
     /// answered within the response timeout. While earlier requests are unanswered, it does not wait at all.
-    pub(crate) fn send_event(&self, request: &impl Serialize, age: Duration) -> Result<Option<Response>, AgentError> {
+    pub(crate) fn send_event(
+        &self,
+        request: &impl Serialize,
+        age: Duration,
+        retained_key: Option<RetainedKey>,
+    ) -> Result<Option<Response>, AgentError> {
         let event_time = subtract_age(age);
         let mut connection = self.connection.lock();
         connection.exchange_messages();
         let can_wait = connection.is_idle();
-        let id = connection.enqueue_request(request, Some(event_time))?;
+        let id = connection.enqueue_request(request, Some(event_time));
+        if let Some(key) = retained_key {
+            connection.track_retained_event(key, id.as_ref().ok().copied());
+        }
+        let id = id?;
         connection.awaited.push((id, None));
         let start = Instant::now();
         let deadline = start + if can_wait { self.response_timeout } else { Duration::ZERO };
@@ -160,6 +177,10 @@ impl AgentClient {
             }
             MutexGuard::unlocked(&mut connection, || std::thread::sleep(RETRY_INTERVAL));
         }
+    }
+
+    pub(crate) fn is_retained_event_lost(&self, key: &RetainedKey) -> bool {
+        self.connection.lock().unconfirmed_retained.get(key) == Some(&None)
     }
 
     pub(crate) fn report_dropped_events(&self, event_count: u64, age: Duration) -> Result<(), AgentError> {
@@ -222,6 +243,11 @@ fn count_dropped_events(dropped_events: &mut Option<(u64, Instant)>, event_count
     }
 }
 
+/// Forgets the retained event of `request_id`, if it is one, or marks it as lost.
+fn resolve_retained_event(unconfirmed: &mut BTreeMap<RetainedKey, Option<u64>>, request_id: u64, is_lost: bool) {
+    unconfirmed.retain(|_, id| id.take_if(|id| *id == request_id).is_none() || is_lost);
+}
+
 /// Connects without blocking, also when the agent's accept queue is full.
 fn connect_stream(path: &Path) -> io::Result<UnixStream> {
     let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
@@ -248,6 +274,12 @@ impl Connection {
         }
         self.enqueue_drop_report();
         Ok(self.push_request(request, event_count, event_time, false))
+    }
+
+    fn track_retained_event(&mut self, key: RetainedKey, request_id: Option<u64>) {
+        if self.unconfirmed_retained.len() < MAX_RETAINED_KEY_COUNT || self.unconfirmed_retained.contains_key(&key) {
+            self.unconfirmed_retained.insert(key, request_id);
+        }
     }
 
     fn enqueue_drop_report(&mut self) {
@@ -317,6 +349,7 @@ impl Connection {
         self.splitter = LineSplitter::default();
         self.written_bytes = 0;
         for request in self.unanswered.drain(..) {
+            resolve_retained_event(&mut self.unconfirmed_retained, request.id, true);
             count_dropped_events(&mut self.dropped_events, request.event_count, request.event_time);
         }
     }
@@ -361,6 +394,8 @@ impl Connection {
             while let Some(line) = self.splitter.read_line(&mut input) {
                 let response = serde_json::from_slice(line.bytes)?;
                 let request = self.unanswered.pop_front().ok_or(io::ErrorKind::InvalidData)?;
+                let is_refused = matches!(response, Response::Error { .. });
+                resolve_retained_event(&mut self.unconfirmed_retained, request.id, is_refused);
                 match self.awaited.iter_mut().find(|(id, _)| *id == request.id) {
                     Some((_, slot)) => *slot = Some(response),
                     // The caller was told that the event is queued, so its refusal is a loss.

@@ -66,6 +66,7 @@ impl Recorder {
         event: &Event<'_>,
         omissions: &mut Omissions,
     ) -> Result<Option<Token>, AgentError> {
+        let retained_key = event.retained.then(|| (event.event_type.into(), event.source.map(Into::into)));
         let event = Event { source: event.source.or(self.source.as_deref()), ..*event };
         let client = match &self.backend {
             Backend::Embedded { robot, .. } => return Ok(Some(robot.record_with_omissions(&event, omissions)?.token)),
@@ -75,7 +76,7 @@ impl Recorder {
         let event = event.omit_invalid_fields(omissions).or_else(|error| report_loss().and(Err(error.into())))?;
         let mut request = EventRequest::from(&event);
         request.omitted = omissions.to_string();
-        match client.send_event(&request, event.age)? {
+        match client.send_event(&request, event.age, retained_key)? {
             None => Ok(None),
             Some(Response::Receipt { token, .. }) => match token.parse::<Citation>() {
                 Ok(citation) => Ok(Some(citation.token)),
@@ -91,6 +92,13 @@ impl Recorder {
         let event = Event { event_type, payload, retained: true, ..Event::default() };
         self.record(&event)?;
         Ok(event.validate()?)
+    }
+
+    /// Whether the last retained event of `event_type` and `source` was sent to an agent, and then refused or
+    /// lost with the connection. That can happen after its call has returned without a token.
+    pub fn is_retained_event_lost(&self, event_type: &str, source: Option<&str>) -> bool {
+        let key = (event_type.into(), source.map(Into::into));
+        matches!(&self.backend, Backend::Agent(client) if client.is_retained_event_lost(&key))
     }
 
     /// Declares `event_count` events, the first of them `age` ago, as lost before they reached the

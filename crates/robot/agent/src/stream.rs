@@ -4,12 +4,12 @@
 //! sample adds arrived after the sample before it.
 
 use std::collections::VecDeque;
-use std::fs::File;
+use std::fs::{File, FileTimes};
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cbb_client::{Arrival, InputQueue};
 use cbb_platform::{Clock, SystemClock};
@@ -41,12 +41,17 @@ impl StreamMonitor {
         Ok(monitor)
     }
 
-    /// Adds a stream that had no input at the monotonic time `empty_time`. A pipe can be older than its reader,
-    /// so its input can date from its last access, which for an anonymous one can be its creation.
+    /// Adds a stream that had no input at the monotonic time `empty_time`. A pipe or a socket can be older than its
+    /// reader, so its input can date from its last access, which for an anonymous one can be its creation.
     pub fn add_stream(&self, descriptor: OwnedFd, mut empty_time: u64) -> io::Result<Arc<InputStream>> {
         let file = File::from(descriptor);
         let metadata = file.metadata()?;
-        if metadata.file_type().is_fifo() {
+        // A socket has no access time until an agent has set one.
+        let is_socket = metadata.file_type().is_socket();
+        if is_socket && let Err(error) = file.set_times(FileTimes::new().set_accessed(SystemTime::now())) {
+            tracing::debug!(%error, "a later agent cannot tell how long input has waited in this socket");
+        }
+        if metadata.file_type().is_fifo() || (is_socket && metadata.atime() != 0) {
             let age = metadata.accessed()?.elapsed().unwrap_or_default();
             empty_time = Duration::from_nanos(empty_time).saturating_sub(age).as_nanos() as u64;
         }

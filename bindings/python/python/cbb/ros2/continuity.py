@@ -14,6 +14,8 @@ DISCOVERY_SECONDS = 3.0
 FIRST_MESSAGE_TIMEOUT_SECONDS = 1.5
 # A killed or unreachable publisher leaves the graph within this time. Fast DDS takes 20 s.
 LEASE_SECONDS = 30.0
+# The default interval at which Fast DDS offers unacknowledged messages again.
+RETRANSMISSION_SECONDS = 3.0
 # The recorder's tolerance for the time of an event.
 MAX_TRANSIT_SECONDS = 0.5
 # A transit time that stays within the jitter for this long is the offset of the publisher's clock.
@@ -113,15 +115,27 @@ class ContinuityChecker:
             # A step of the publisher's clock looks the same, so the time is uncertain.
             self._report_loss(0, message_time, f"a message was delayed by delay_s={delay:.1f}")
         if is_first and publisher_id and number != 1 and not is_history:
-            # A number above 1 shows a loss, which can have lasted beyond an earlier declaration.
-            publisher.is_start_checked &= number is None
-            self._declare_start(publisher)
+            self._declare_earlier_messages(publisher_id, number, message_time)
         elif number and publisher.last_number and number > publisher.last_number + 1:
             lost_count = number - publisher.last_number - 1
             self._report_loss(lost_count, publisher.complete_until, "messages were lost")
         publisher.is_start_checked, publisher.last_number = True, number or 0
         publisher.complete_until = message_time
         return message_time
+
+    def _declare_earlier_messages(
+        self, publisher_id: bytes, number: int | None, message_time: float
+    ) -> None:
+        """Declare the span of the messages before a publisher's first one, which has `number`."""
+        publisher, endpoint = self._get_publisher(publisher_id), self._endpoints.get(publisher_id)
+        if publisher.is_start_checked and number is not None:
+            # They are from before the match, unless they were lost since. A reliable publisher
+            # loses one only by replacing it before its retransmission.
+            publisher.is_start_checked = False
+            if endpoint is not None and get_offer(endpoint.qos_profile).is_reliable:
+                start_time = message_time - RETRANSMISSION_SECONDS
+                publisher.complete_until = max(publisher.complete_until, start_time)
+        self._declare_start(publisher)
 
     def _get_publisher(self, publisher_id: bytes) -> _Publisher:
         """Return the state of `publisher_id`, and evict the least recently used at the limit."""

@@ -55,7 +55,7 @@ class TopicRecorder:
         self.topics = sorted({node.resolve_topic_name(t) for t in topics} | self._pose_topics)
         self._readers: dict[str, TopicReader] = {}
         self._start_time = self._discovery_time = time.monotonic()
-        self._retained_entries = RetainedEntries(self._log_error)
+        self._retained_entries = RetainedEntries(recorder, self._log_error)
         self._timer = node.create_timer(
             DISCOVERY_INTERVAL_SECONDS, self._discover_publishers, clock=create_steady_clock()
         )
@@ -72,12 +72,13 @@ class TopicRecorder:
         self._readers.clear()
 
     def check_recorder(self) -> None:
-        """Ask the agent whether it refused a schema or a latched message, to record that again.
+        """Find the schemas and latched messages that the agent lacks, to record them again.
 
-        A recorder with a `response_timeout` of 0 needs this. Call it from the node's executor.
+        A recorder that uses an agent needs this. Call it from the node's executor.
         """
         self._record_messages()
-        # A later call finds what an agent that does not answer now has refused.
+        self._retained_entries.find_refused_entries()
+        # A later call finds the restart of an agent that does not answer now.
         with contextlib.suppress(CbbError):
             self._retained_entries.update_status(self._recorder.get_status(STATUS_TIMEOUT_SECONDS))
 

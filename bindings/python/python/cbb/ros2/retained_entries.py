@@ -3,6 +3,7 @@
 A publisher sends a latched message once. If it is refused, its successor may never come.
 """
 
+import contextlib
 import dataclasses
 import functools
 import time
@@ -22,14 +23,13 @@ class _Entry:
     record: Callable[[], Receipt | None]
     attempt_time: float = 0.0
     is_refused: bool = False
-    is_confirmed: bool = False
-    """The agent has answered with a token, or has refused nothing since the attempt."""
 
 
 class RetainedEntries:
     """The last retained entry of each event type and source."""
 
-    def __init__(self, log_error: Callable[[str], None]) -> None:
+    def __init__(self, recorder: Recorder, log_error: Callable[[str], None]) -> None:
+        self._recorder = recorder
         self._log_error = log_error
         self._entries: dict[tuple[str, str | None], _Entry] = {}
         self._status: Mapping[str, Any] | None = None
@@ -42,10 +42,10 @@ class RetainedEntries:
         self._entries[event_type, source] = _Entry(record)
         return self._attempt_recording(event_type, self._entries[event_type, source])
 
-    def record_schema(self, recorder: Recorder, topic: str, type_name: str) -> None:
+    def record_schema(self, topic: str, type_name: str) -> None:
         """Record the definition of `type_name` as the schema of the event type `topic`."""
         record = functools.partial(
-            recorder.record_schema,
+            self._recorder.record_schema,
             topic,
             message_encoding="cdr",
             name=type_name,
@@ -54,9 +54,12 @@ class RetainedEntries:
         )
         self.record_entry(f"cbb.schema:{topic}", None, record)
 
-    def discard_entry(self, event_type: str, source: str | None) -> None:
-        """Make no further attempt for the entry of `event_type` and `source`."""
-        self._entries.pop((event_type, source), None)
+    def find_refused_entries(self) -> None:
+        """Find the entries that the agent has refused after their calls returned."""
+        # A closed recorder raises.
+        with contextlib.suppress(CbbError):
+            for (event_type, source), entry in self._entries.items():
+                entry.is_refused |= self._recorder.is_retained_event_lost(event_type, source)
 
     def retry_entries(self) -> None:
         """Record each refused entry whose last attempt is `RETRY_INTERVAL_SECONDS` old."""
@@ -66,27 +69,21 @@ class RetainedEntries:
                 self._attempt_recording(event_type, entry)
 
     def update_status(self, status: Mapping[str, Any]) -> None:
-        """Find the entries that the agent may lack. It answered `status` after all attempts."""
-        has_new_chain, has_new_boot, has_refusals = (
+        """Find the accepted entries that a restarted agent, which answered `status`, may lack."""
+        has_new_chain, has_new_boot = (
             self._status is not None and status[key] != self._status[key]
-            for key in ("chain", "boot", "refused_event_count")
+            for key in ("chain", "boot")
         )
         for entry in self._entries.values():
             is_durable = entry.attempt_time < self._status_time - DURABILITY_SECONDS
-            entry.is_refused |= (
-                has_new_chain
-                or (has_new_boot and not is_durable)
-                or (has_refusals and not entry.is_confirmed)
-            )
-            entry.is_confirmed = not entry.is_refused
+            entry.is_refused |= has_new_chain or (has_new_boot and not is_durable)
         self._status, self._status_time = status, time.monotonic()
 
     def _attempt_recording(self, event_type: str, entry: _Entry) -> Receipt | None:
-        entry.attempt_time, entry.is_refused, receipt = time.monotonic(), False, None
+        entry.attempt_time, entry.is_refused = time.monotonic(), False
         try:
-            receipt = entry.record()
+            return entry.record()
         except CbbError as error:
             entry.is_refused = True
             self._log_error(f"cannot record type={event_type}: {error}")
-        entry.is_confirmed = receipt is not None
-        return receipt
+            return None

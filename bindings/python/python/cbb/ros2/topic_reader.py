@@ -13,7 +13,7 @@ from rclpy.qos import DurabilityPolicy, QoSProfile, ReliabilityPolicy
 from rclpy.serialization import deserialize_message
 
 from cbb import CbbError, Receipt, Recorder
-from cbb.ros2.continuity import MAX_PUBLISHER_COUNT, ContinuityChecker
+from cbb.ros2.continuity import DISCOVERY_SECONDS, MAX_PUBLISHER_COUNT, ContinuityChecker
 from cbb.ros2.executor_support import take_messages
 from cbb.ros2.latched_sources import LatchedSources
 from cbb.ros2.poses import extract_pose
@@ -30,8 +30,6 @@ from cbb.ros2.schemas import load_message_class
 
 # Above 5,000 samples Fast DDS discards the newest, which leaves no gap in the sequence numbers.
 SUBSCRIPTION_DEPTH = 4000
-# The recorder omits a larger payload, and counts that as a refusal.
-MAX_PAYLOAD_BYTES = 8 << 20
 
 
 class _Sample(NamedTuple):
@@ -92,7 +90,7 @@ class TopicReader:
         self._continuity = ContinuityChecker(self._report_loss, start_time)
         self._latched_sources = LatchedSources(self._report_loss)
         self._empty_queue_time = self._last_message_time = time.monotonic()
-        retained_entries.record_schema(recorder, topic, type_name)
+        retained_entries.record_schema(topic, type_name)
 
     def update_publishers(self, publishers: Mapping[bytes, Any]) -> None:
         """Take note of `publishers`, which is a result of `list_publishers`."""
@@ -132,6 +130,7 @@ class TopicReader:
         # Each subscription is incompatible with the weaker publishers, which needs no warning.
         callbacks = SubscriptionEventCallbacks(
             message_lost=self._handle_lost_messages,
+            matched=self._handle_matches,
             use_default_callbacks=False,
         )
         return self._node.create_subscription(
@@ -237,8 +236,6 @@ class TopicReader:
             return self._record_event(message, **fields)
 
         self._retained_entries.record_entry(self._topic, source, record_entry)
-        if len(message.payload) > MAX_PAYLOAD_BYTES:
-            self._retained_entries.discard_entry(self._topic, source)
 
     def _decode_message(self, message: Message) -> Any:
         try:
@@ -246,6 +243,15 @@ class TopicReader:
         except RuntimeError as error:
             self._report_loss(1, message.time, f"cannot decode a message: {error}")
             return None
+
+    def _handle_matches(self, status: Any) -> None:
+        """Notice a publisher that exists only between two polls of the graph."""
+        self._handle_messages()
+        self.update_publishers(list_publishers(self._node, self._topic))
+        has_ended_publisher = status.current_count_change < status.total_count_change
+        if status.total_count_change and has_ended_publisher:
+            start_time = time.monotonic() - DISCOVERY_SECONDS
+            self._report_loss(0, start_time, "a publisher started and ended unobserved")
 
     def _handle_lost_messages(self, status: Any) -> None:
         if status.total_count_change:

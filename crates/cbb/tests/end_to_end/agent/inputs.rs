@@ -116,6 +116,29 @@ async fn names_the_span_of_a_line_that_waited_in_a_pipe_for_a_restart() {
 }
 
 #[tokio::test]
+async fn names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_restart() {
+    let cluster = start_cluster_with_cart().await;
+    let (reader, mut writer) = UnixStream::pair().unwrap();
+    let start_agent = || {
+        let mut command = cluster.build_command("agent --stdio --robot-dir cart".split(' '));
+        command.stdin(std::os::fd::OwnedFd::from(reader.try_clone().unwrap())).spawn().unwrap()
+    };
+    let earlier_time = Timestamp::now();
+    writer.write_all(b"{\"command\": \"flush\"}\n").unwrap();
+    let mut agent = start_agent();
+    agent.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    send_signal(&agent, Signal::TERM);
+    assert!(agent.wait_with_output().await.unwrap().status.success());
+    writer.write_all(b"{\"type\": \"stop\"}\n").unwrap();
+    let time = Timestamp::now();
+    drop(writer);
+    tokio::time::sleep(2 * MAX_EVENT_DELAY).await;
+    assert!(start_agent().wait_with_output().await.unwrap().status.success());
+    assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
+    assert_eq!(list_reasons_at(&cluster, earlier_time, "").await, BTreeSet::new());
+}
+
+#[tokio::test]
 async fn clears_the_zone_only_if_the_lost_part_of_an_event_can_name_one() {
     let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
     let agent = start_socket_agent(&cluster).await;

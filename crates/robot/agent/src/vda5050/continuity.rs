@@ -12,6 +12,8 @@ use super::EventSink;
 
 /// The standard requires a state at least every 30 s.
 const STATE_TIMEOUT: Duration = Duration::from_secs(35);
+/// A delay that lasts longer counts as a step of the vehicle's clock.
+const MAX_DELAY_DURATION: Duration = Duration::from_secs(30);
 /// A vehicle's clock may be this much slower than the bridge's.
 const MAX_CLOCK_RATE_RATIO: f64 = 1.001;
 
@@ -38,6 +40,9 @@ pub(super) struct Continuity<Time = Instant> {
     /// The `timestamp` of a state, and when it would have arrived with the least delay seen.
     #[serde(skip)]
     clock_reading: Option<(Timestamp, Instant)>,
+    /// Since when every state has been late.
+    #[serde(skip)]
+    delay_start: Option<Instant>,
 }
 
 impl Default for Continuity {
@@ -48,6 +53,7 @@ impl Default for Continuity {
             is_offline: false,
             is_connection_broken: false,
             clock_reading: None,
+            delay_start: None,
         }
     }
 }
@@ -64,6 +70,7 @@ impl<Time: Copy> Continuity<Time> {
             is_offline: self.is_offline,
             is_connection_broken: self.is_connection_broken,
             clock_reading: None,
+            delay_start: None,
         }
     }
 }
@@ -117,7 +124,12 @@ impl Continuity {
         // Some vehicles state whole seconds.
         let resolution = Duration::from_secs((timestamp.subsec_nanosecond() == 0).into());
         if arrival > expected_arrival + MAX_EVENT_DELAY + resolution {
-            sink.report_loss(0, std::mem::replace(&mut expected_arrival, arrival));
+            sink.report_loss(0, expected_arrival);
+            if arrival > *self.delay_start.get_or_insert(arrival) + MAX_DELAY_DURATION {
+                (expected_arrival, self.delay_start) = (arrival, None);
+            }
+        } else {
+            self.delay_start = None;
         }
         self.clock_reading = Some((timestamp, expected_arrival));
     }

@@ -66,6 +66,8 @@ type OrderKey = (String, Value);
 #[derive(Default)]
 struct Vehicle {
     continuity: Continuity,
+    /// Whether the broker has delivered any message about it, in any run.
+    is_observed: bool,
     /// The orders that the vehicle can still report for the first time.
     orders: VecDeque<(OrderKey, Option<Token>)>,
     /// The order that the last state reported, and the message that it was matched with.
@@ -152,12 +154,14 @@ impl MessageMapper {
         self.vehicles.entry(vehicle.into()).or_default().continuity.expect_state(time);
     }
 
+    /// Lists the vehicles that a later run must expect, even if its options do not name them.
     pub(super) fn list_continuities(&self) -> impl Iterator<Item = (&str, &Continuity)> {
-        self.vehicles.iter().map(|(name, vehicle)| (name.as_str(), &vehicle.continuity))
+        let observed = self.vehicles.iter().filter(|(_, vehicle)| vehicle.is_observed);
+        observed.map(|(name, vehicle)| (name.as_str(), &vehicle.continuity))
     }
 
     pub(super) fn restore_continuity(&mut self, vehicle: &str, continuity: Continuity) {
-        self.vehicles.entry(vehicle.into()).or_default().continuity = continuity;
+        self.vehicles.insert(vehicle.into(), Vehicle { continuity, is_observed: true, ..Vehicle::default() });
     }
 
     /// Whether a state has arrived. Until then, nothing shows that the broker lets the bridge read any.
@@ -168,7 +172,10 @@ impl MessageMapper {
     /// Returns the vehicle whose state is most overdue at `time`, and since when it is expected.
     /// A broker's access list withholds messages without telling the subscriber.
     pub fn find_silent_vehicle(&self, time: Instant) -> Option<(&str, Instant)> {
-        let silent = self.list_continuities().filter_map(|(name, it)| Some((name, it.find_silence_start(time)?)));
+        let silent = self
+            .vehicles
+            .iter()
+            .filter_map(|(name, it)| Some((name.as_str(), it.continuity.find_silence_start(time)?)));
         silent.min_by_key(|(_, since)| *since)
     }
 
@@ -210,6 +217,7 @@ impl MessageMapper {
             return Err(MapError::Limit);
         }
         let vehicle = self.vehicles.entry(vehicle_name.into()).or_default();
+        vehicle.is_observed = true;
         if vehicle.continuity.count_other_topics(name) >= MAX_TOPICS_PER_VEHICLE {
             return Err(MapError::Limit);
         }

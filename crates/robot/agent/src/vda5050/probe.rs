@@ -7,36 +7,54 @@ use rumqttc::AsyncClient;
 
 /// It leaves most of [`cbb_client::MAX_EVENT_DELAY`] for the round trip.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// The number of packet identifiers. One recurs only long after a connection without responses has timed out.
+pub(super) const PACKET_ID_COUNT: u16 = 1024;
 /// MQTT requires an UNSUBACK also for a filter without a subscription, and no other client sees it.
 const PROBE_FILTER: &str = "cbb/probe";
-/// Below the number of packet identifiers that the client uses.
-const MAX_REQUEST_COUNT: usize = 64;
 
-/// The requests to the broker, which answers them in order on the stream that carries its messages.
+/// The requests to the broker, which answers them on the stream that carries its messages.
 pub(super) struct DelayProbe {
     /// The broker sent each packet that is still unread after this time.
     pub confirmed_time: Instant,
-    request_times: VecDeque<Instant>,
+    subscription_time: Instant,
+    /// The requests that the client has not yet given a packet identifier.
+    unsent_times: VecDeque<Instant>,
+    unanswered: VecDeque<(u16, Instant)>,
 }
 
 impl DelayProbe {
     pub fn new() -> Self {
-        Self { confirmed_time: Instant::now(), request_times: VecDeque::new() }
+        let now = Instant::now();
+        Self { confirmed_time: now, subscription_time: now, unsent_times: VecDeque::new(), unanswered: VecDeque::new() }
     }
 
     /// Takes a subscription that is about to be sent as the connection's only unanswered request.
     pub fn start_subscription(&mut self) {
-        self.request_times = [Instant::now()].into();
+        *self = Self { confirmed_time: self.confirmed_time, ..Self::new() };
+    }
+
+    pub fn confirm_subscription(&mut self) {
+        self.confirmed_time = self.subscription_time;
     }
 
     pub fn send_request(&mut self, client: &AsyncClient) {
         let time = Instant::now();
-        if self.request_times.len() < MAX_REQUEST_COUNT && client.try_unsubscribe(PROBE_FILTER).is_ok() {
-            self.request_times.push_back(time);
+        if client.try_unsubscribe(PROBE_FILTER).is_ok() {
+            self.unsent_times.push_back(time);
         }
     }
 
-    pub fn handle_response(&mut self) {
-        self.confirmed_time = self.request_times.pop_front().unwrap_or(self.confirmed_time);
+    /// Takes note that the client has sent the oldest request with `packet_id`.
+    pub fn assign_packet_id(&mut self, packet_id: u16) {
+        self.unanswered.retain(|(id, _)| *id != packet_id);
+        self.unanswered.extend(self.unsent_times.pop_front().map(|time| (packet_id, time)));
+    }
+
+    /// A congested broker can have dropped the responses to earlier requests.
+    pub fn handle_response(&mut self, packet_id: u16) {
+        if let Some(index) = self.unanswered.iter().position(|(id, _)| *id == packet_id) {
+            self.confirmed_time = self.unanswered[index].1;
+            self.unanswered.drain(..=index);
+        }
     }
 }

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use cbb_client::{Arrival, Event, InputState, Omissions, Robot};
 use cbb_format::Token;
-use rumqttc::{AsyncClient, MqttOptions, Packet, QoS, SubscribeReasonCode, TlsConfiguration, Transport};
+use rumqttc::{AsyncClient, MqttOptions, Outgoing, Packet, QoS, SubscribeReasonCode, TlsConfiguration, Transport};
 use serde_json::json;
 
 use super::checkpoint::PersistentMapper;
-use super::probe::{DelayProbe, PROBE_INTERVAL};
+use super::probe::{DelayProbe, PACKET_ID_COUNT, PROBE_INTERVAL};
 use super::{EventSink, MqttMessage};
 use crate::{AgentError, Recorder};
 
@@ -76,6 +76,7 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
     robot.set_input_state(InputState::Lost);
     let mut mqtt_options = MqttOptions::new(&options.client_id, &options.host, options.port);
     mqtt_options.set_keep_alive(KEEP_ALIVE_INTERVAL).set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
+    mqtt_options.set_inflight(PACKET_ID_COUNT);
     if let Some((user_name, password)) = options.credentials {
         mqtt_options.set_credentials(user_name, password);
     }
@@ -84,7 +85,8 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
     }
     let list_filters = |index: usize| -> Vec<_> {
         let paths = options.interfaces.iter().map(|interface| format!("{interface}/{}", TOPIC_FILTERS[index]));
-        paths.map(|path| rumqttc::SubscribeFilter::new(path, QoS::AtLeastOnce)).collect()
+        // With acknowledgements, a broker holds messages back, and the responses to probes overtake them.
+        paths.map(|path| rumqttc::SubscribeFilter::new(path, QoS::AtMostOnce)).collect()
     };
     let (client, mut event_loop) = AsyncClient::new(mqtt_options, 16);
     // A probe must not wait for the acknowledgement of an earlier packet.
@@ -120,7 +122,7 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
             {
                 tracing::info!(host = options.host, port = options.port, "subscribed to the broker");
                 is_subscribed = true;
-                sink.probe.handle_response();
+                sink.probe.confirm_subscription();
                 json!({"connected": true})
             }
             Ok(rumqttc::Event::Incoming(packet @ (Packet::ConnAck(_) | Packet::SubAck(_)))) => {
@@ -134,8 +136,12 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
                 }
                 continue;
             }
-            Ok(rumqttc::Event::Incoming(Packet::UnsubAck(_))) if is_subscribed => {
-                sink.probe.handle_response();
+            Ok(rumqttc::Event::Outgoing(Outgoing::Unsubscribe(packet_id))) => {
+                sink.probe.assign_packet_id(packet_id);
+                continue;
+            }
+            Ok(rumqttc::Event::Incoming(Packet::UnsubAck(response))) if is_subscribed => {
+                sink.probe.handle_response(response.pkid);
                 state.save_periodically();
                 match state.mapper.find_silent_vehicle(Instant::now()) {
                     Some((vehicle, since)) if silence.as_ref().is_none_or(|(known_since, _)| *known_since != since) => {

@@ -90,8 +90,20 @@ fn does_not_cite_an_order_sent_after_the_vehicle_reported_it() {
 
 #[test]
 fn reports_skipped_header_ids_as_lost_since_the_previous_message_of_their_topic() {
-    let lines = list_lines(&[create_order(1), ("order", json!([])), create_order(5), create_order(0)]);
-    assert_eq!(lines, ["order", "invalid", "loss count=3 since=0", "dropped", "order", "header_reset", "order"]);
+    let lines = list_lines(&[create_order(1), ("state", json!([])), create_order(5), create_order(0)]);
+    assert_eq!(
+        lines,
+        [
+            "order",
+            "invalid",
+            "loss count=0 since=1",
+            "loss count=3 since=0",
+            "dropped",
+            "order",
+            "header_reset",
+            "order"
+        ]
+    );
     assert_eq!(list_lines(&[create_order(9), create_order(4)])[1], "loss count=0 since=0");
 }
 
@@ -231,9 +243,13 @@ fn reports_an_unreadable_state_as_a_loss() {
 fn reports_a_state_that_is_later_than_the_vehicles_earlier_ones() {
     // Each pair is the second of the arrival and that of the vehicle's clock.
     type Case<'a> = (&'a [(u64, &'a str)], &'a [&'a str]);
-    let cases: [Case<'_>; 7] = [
-        (&[(0, "10.10"), (1, "11.10"), (7, "12.10"), (7, "16.10"), (8, "18.10")], &["loss count=0 since=2"]),
-        (&[(0, "10.10"), (1, "10.90"), (2, "11.70"), (3, "12.50"), (4, "13.50")], &["loss count=0 since=2"]),
+    let cases: [Case<'_>; 8] = [
+        (
+            &[(0, "10.10"), (3, "11.10"), (20, "28.10"), (40, "48.10"), (50, "58.10")],
+            &["loss count=0 since=1", "loss count=0 since=18", "loss count=0 since=38"],
+        ),
+        (&[(0, "10.10"), (1, "11.10"), (7, "12.10"), (7, "17.10"), (8, "18.10")], &["loss count=0 since=2"]),
+        (&[(0, "10.10"), (1, "10.90"), (2, "11.70"), (3, "12.50"), (4, "14.10")], &["loss count=0 since=2"]),
         (&[(0, "10.10"), (1, "10.80"), (2, "12.10"), (30, "40.10")], &[]),
         (&[(0, "10.00"), (1, "10.00"), (2, "11.00"), (3, "13.00")], &[]),
         (&[(0, "10.10"), (9, "10.10"), (19, "10.10")], &[]),
@@ -251,4 +267,11 @@ fn reports_a_state_that_is_later_than_the_vehicles_earlier_ones() {
         fixture.output.lines.retain(|line| line.starts_with("loss"));
         assert_eq!(fixture.output.lines, expected, "{messages:?}");
     }
+}
+
+#[test]
+fn carries_only_observed_vehicles_into_the_next_run() {
+    let mut fixture = Fixture::new(&[create_state(0)]);
+    ["acme/7", "acme/typo"].into_iter().for_each(|name| fixture.mapper.expect_vehicle(name, Instant::now()));
+    assert_eq!(Vec::from_iter(fixture.mapper.list_continuities().map(|(name, _)| name)), ["acme/7"]);
 }

@@ -1,0 +1,25 @@
+# A line that waited in a socket pair for a restart was misdated
+
+Found by an independent test of the connectors' fixes, by a model.
+
+## How it showed
+
+The agent's standard input was a socket pair, as Node.js creates it. A line that waited 4 s for the next agent was dated
+4 s late, in a covered span.
+
+## Cause
+
+Only a pipe has an access time that bounds the wait.
+
+## Fix
+
+The agent sets the socket's access time, so the next one knows that it is older than itself.
+
+## Cost
+
+A line that waits in a socket which no agent has had is still dated from the agent's start. Assuming any age would make
+every such start incomplete.
+
+## Test
+
+`names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_restart`.
