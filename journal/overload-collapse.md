@@ -31,6 +31,10 @@ Development builds with data on tmpfs, on a host with a load average of 50 to 15
 At 6%, the order of the signals gave the last node two thirds of the CPU, and the first so little that its event loop was over a minute late.
 The dips came when the second was starved too, and the third had no quorum.
 
+The lower floor first cut the goodput of nodes whose syncs took 1 s to 3,500 events/s. A node with spare CPU therefore keeps 3 s of its
+throughput in progress, up to the old floor, and saved 20,000 to 30,000. When 5% of all events were urgent, and so exceeded the capacity themselves,
+some of a quiet robot's urgent events were still unsaved after 50 s.
+
 ## Cost
 
 Under a throttle, checkpoints, findings and third copies are up to 10 s later, anchors up to 10 s apart, and backlog starts up to

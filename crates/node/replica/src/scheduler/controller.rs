@@ -7,13 +7,15 @@ use std::time::Duration;
 use cbb_platform::{Congestion, EventLoopKind};
 use tokio::time::Instant;
 
-use super::live::LiveProgress;
+use super::live::{LiveProgress, MIN_BUDGET_DIVISOR};
 use crate::context::Context;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A node admits what it saves in this time. A much longer queue outlasts the timeouts of robots and
 /// replicas, which wastes all the work on it.
 const BUDGET_DELAY: Duration = Duration::from_millis(300);
+/// The same for the least budget of a node that has CPU to spare. A disk that has become slow needs large commits.
+const SPARE_CPU_BUDGET_DELAY: Duration = Duration::from_secs(3);
 /// A node that lacks CPU throttles when frames wait this long in their sockets, where no budget counts them.
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(200);
 /// The lowest latency is remembered for one to two times this many ticks.
@@ -75,6 +77,11 @@ impl Controller {
         let budget_bytes = self.live_bytes_per_second * (base_latency + BUDGET_DELAY).as_secs_f64();
         (Congestion { lateness, must_queries_yield, is_saturated, lacks_cpu }, budget_bytes as usize)
     }
+
+    fn get_min_budget(&self, congestion: Congestion) -> usize {
+        let delay = if congestion.lacks_cpu { Duration::ZERO } else { SPARE_CPU_BUDGET_DELAY };
+        (self.live_bytes_per_second * delay.as_secs_f64()) as usize
+    }
 }
 
 pub(crate) fn start(context: &Arc<Context>) {
@@ -86,6 +93,7 @@ pub(crate) fn start(context: &Arc<Context>) {
 async fn run_controller(context: Arc<Context>) {
     let Context { live_admission, platform, options, stats, .. } = &*context;
     let (mut controller, mut total_backlog_bytes, mut was_throttling) = (Controller::default(), 0, false);
+    let normal_floor_bytes = options.live_budget_bytes / MIN_BUDGET_DIVISOR;
     loop {
         let deadline = Instant::now() + TICK_INTERVAL;
         let was_busy = live_admission.get_admitted_bytes() > 0;
@@ -101,7 +109,7 @@ async fn run_controller(context: Arc<Context>) {
         tracing::debug!(?sample, transfer_bytes, budget_bytes, "live load");
         let core_count = platform.executor.adapt_limits(congestion.must_queries_yield);
         platform.scheduler.adapt_limits(congestion, core_count);
-        live_admission.set_budget(budget_bytes);
+        live_admission.set_budget(budget_bytes.max(controller.get_min_budget(congestion).min(normal_floor_bytes)));
         if sample.event_loop_lag > MAX_EVENT_LOOP_LAG && congestion.lacks_cpu {
             live_admission.extend_throttle();
         }
@@ -136,6 +144,13 @@ mod tests {
     fn bounds_the_live_budget_by_throughput() {
         let (congestion, budget_bytes) = run_ticks(100, create_sample(60));
         assert_eq!((congestion, (budget_bytes + 500) / 1000), ([false; 3], 3200));
+    }
+
+    #[test]
+    fn keeps_seconds_of_work_in_progress_only_with_spare_cpu() {
+        let controller = Controller { live_bytes_per_second: 1e5, ..Controller::default() };
+        let get_min_budget = |lacks_cpu| controller.get_min_budget(Congestion { lacks_cpu, ..Congestion::default() });
+        assert_eq!([false, true].map(get_min_budget), [300_000, 0]);
     }
 
     #[test]

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::{get_cost, get_flow};
 
 /// The budget never shrinks below one part in this many of its maximum, so that a burst starts no throttle.
-const MIN_BUDGET_DIVISOR: usize = 16;
+pub(super) const MIN_BUDGET_DIVISOR: usize = 16;
 /// The same while the node throttles. A slow node's work in progress must not outlast the timeouts.
 const MIN_THROTTLED_BUDGET_DIVISOR: usize = 128;
 /// Expedited segments may use this many budgets, and at most two of the largest.
