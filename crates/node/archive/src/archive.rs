@@ -94,6 +94,8 @@ pub struct ArchiveStats {
     pub last_error: Option<String>,
     /// Why the node could not use the cluster's archive at the latest check.
     pub access_error: Option<String>,
+    /// The cutoffs of the latest retention pass that succeeded.
+    pub applied_rules: RetentionPlan,
 }
 
 pub(crate) struct Context {
@@ -221,8 +223,15 @@ impl Context {
         is_dry_run: bool,
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
-        let pass = Pass { received_before: plan.get_latest_cutoff(), retention: Some(Arc::new(plan)), is_dry_run };
-        self.run_pass(pass, report_progress).await
+        let (received_before, plan) = (plan.get_latest_cutoff(), Arc::new(plan));
+        let report =
+            self.run_pass(Pass { received_before, retention: Some(plan.clone()), is_dry_run }, report_progress);
+        report.await.inspect(|_| {
+            if !is_dry_run {
+                let (type_cutoffs, default_cutoff) = (plan.type_cutoffs.clone(), plan.default_cutoff);
+                self.stats.lock().applied_rules = RetentionPlan { type_cutoffs, default_cutoff, ..Default::default() };
+            }
+        })
     }
 
     /// Does the scheduled work that is due, and moves the deadline of each part that succeeds.

@@ -1,6 +1,7 @@
 //! What the archive needs to know of the cluster.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use cbb_format::{Hash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval, Timestamp};
@@ -26,8 +27,8 @@ pub struct ShardView {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ExpiryBatch {
     pub shard: ShardId,
-    /// [`RetentionPlan::policy_version`] of the plan that was applied.
-    pub policy_version: u64,
+    /// The plan that was applied.
+    pub plan: Arc<RetentionPlan>,
     pub counts: ExpiryCounts,
     /// The SHA-256 of the catalogue entry, which names every rewritten range.
     pub catalog_digest: Hash,

@@ -227,7 +227,7 @@ impl ShardWriter<'_> {
             if let Some(plan) = self.pass.retention.as_ref().filter(|_| report.expiry.has_deletion()) {
                 let batch = ExpiryBatch {
                     shard: self.shard.id,
-                    policy_version: plan.policy_version,
+                    plan: plan.clone(),
                     counts: report.expiry,
                     catalog_digest: sha256(&[&bytes]),
                 };

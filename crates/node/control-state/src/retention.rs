@@ -8,7 +8,7 @@ use cbb_format::system::is_system_type;
 use cbb_format::{Hash, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommandError, Holds};
+use crate::{CommandError, ExpiryCutoffs, Holds, RetentionGrace};
 
 /// The most event types with a rule of their own.
 pub const MAX_RETENTION_RULES: usize = 1024;
@@ -43,12 +43,12 @@ impl RetentionRules {
     }
 
     /// Returns for how many seconds events of `event_type` are kept. `u64::MAX` is for ever.
-    fn get_max_age(&self, event_type: &str) -> u64 {
+    pub(crate) fn get_max_age(&self, event_type: &str) -> u64 {
         self.type_max_ages.get(event_type).copied().or(self.default_max_age).unwrap_or(u64::MAX)
     }
 
     /// Returns the rules that keep whatever these rules or `other` keep.
-    fn merge_longest(&self, other: &Self) -> Self {
+    pub(crate) fn merge_longest(&self, other: &Self) -> Self {
         let default_max_age = self.default_max_age.zip(other.default_max_age).map(|(left, right)| left.max(right));
         let type_max_ages = (self.type_max_ages.keys().chain(other.type_max_ages.keys()))
             .map(|name| (name.clone(), self.get_max_age(name).max(other.get_max_age(name))))
@@ -129,29 +129,8 @@ pub enum RetentionCommand {
         /// The present time.
         time: i64,
     },
-}
-
-/// The time in which an operator can correct a rule before it deletes anything by itself.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct RetentionGrace {
-    /// Keeps whatever any rules kept since before the first change of this period.
-    earlier_rules: Arc<RetentionRules>,
-    ends_at: Option<i64>,
-}
-
-impl RetentionGrace {
-    /// Returns the rules that scheduled retention applies at `time`, when `rules` are the latest.
-    pub fn get_scheduled_rules(&self, rules: &RetentionRules, time: i64) -> RetentionRules {
-        if self.ends_at > Some(time) { self.earlier_rules.merge_longest(rules) } else { rules.clone() }
-    }
-
-    /// Returns when scheduled retention starts to apply all of `rules`, unless it does at `time`.
-    pub fn get_end(&self, rules: &RetentionRules, time: i64) -> Option<i64> {
-        let scheduled = self.get_scheduled_rules(rules, time);
-        let is_delayed = |name: &String| scheduled.get_max_age(name) != rules.get_max_age(name);
-        let mut names = scheduled.type_max_ages.keys().chain(rules.type_max_ages.keys());
-        self.ends_at.filter(|_| scheduled.default_max_age != rules.default_max_age || names.any(is_delayed))
-    }
+    /// Notes the cutoffs of an expiry that each replica must apply to its own copy.
+    AdvanceCutoffs(ExpiryCutoffs),
 }
 
 /// The retention state.
@@ -189,10 +168,10 @@ impl Retention {
                 self.apply(RetentionCommand::ChangeRules(change), holds, grace)?;
                 // Setting the same rule every day must not postpone it for ever.
                 if self.rules != earlier_rules {
-                    grace.earlier_rules = grace.get_scheduled_rules(&earlier_rules, time).into();
-                    grace.ends_at = grace.ends_at.max(Some(time.saturating_add(RULE_GRACE_NS)));
+                    grace.start_period(earlier_rules, time);
                 }
             }
+            RetentionCommand::AdvanceCutoffs(cutoffs) => grace.advance_cutoffs(&cutoffs),
             RetentionCommand::ChangeRules(change) => {
                 Arc::make_mut(&mut self.rules).apply_change(&change)?;
                 self.change_count += 1;

@@ -8,6 +8,7 @@ mod formats;
 mod holds;
 mod identity;
 mod losses;
+mod missed_retention;
 mod orphans;
 mod restore;
 mod retention;

@@ -1,8 +1,9 @@
 //! A copy of records whose object is damaged beyond repair.
 
+use cbb_archive::Archive;
 use cbb_format::{SequenceRange, StoredRecord};
 use cbb_storage::testing::{TestChain, read_stream};
-use cbb_storage::{InsertOutcome, Priority};
+use cbb_storage::{InsertOutcome, Priority, Store};
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 
@@ -47,8 +48,8 @@ async fn copy_replaces_a_destroyed_object_in_any_order() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn copy_of_a_destroyed_block_is_kept_and_is_no_fork() {
+/// Destroys the only block of an extent and not its root, and inserts a copy of its first record.
+async fn insert_copy_of_destroyed_block() -> (Store, Archive, TestChain) {
     let cluster = SingleShard { expects_damage: true, ..SingleShard::default() };
     let (losses, chain) = (cluster.losses.clone(), TestChain::generate(0, 1000));
     let (store, archive, objects) = open_node_with_objects(cluster).await;
@@ -61,5 +62,20 @@ async fn copy_of_a_destroyed_block_is_kept_and_is_no_fork() {
     }
     let outcomes = store.insert(vec![chain.build_record(0, 99)], Priority::Bulk).await.unwrap();
     assert_eq!((outcomes, losses.lock().len()), (vec![InsertOutcome::Stored], 0));
-    assert_eq!(store.find_fork(&chain.stream).await.unwrap_or_default(), None);
+    (store, archive, chain)
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_destroyed_block_is_kept_and_is_no_fork() {
+    let (store, _archive, chain) = insert_copy_of_destroyed_block().await;
+    assert!(!matches!(store.find_fork(&chain.stream).await, Ok(Some(_))));
+    let page = store.read_branch(&chain.stream, 1, SequenceRange::ALL, usize::MAX).await.unwrap();
+    assert_eq!(list_ranges(&page.records), [SequenceRange::new(0, 99)]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy is not served")]
+async fn known_issue_copy_of_a_destroyed_block_is_not_served() {
+    let (store, _archive, chain) = insert_copy_of_destroyed_block().await;
+    store.read_records(&chain.stream, SequenceRange::new(0, 99), usize::MAX).await.expect("the copy is not served");
 }

@@ -32,3 +32,26 @@ fn only_changes_that_delete_more_wait_for_the_grace_period() {
     assert_eq!(get_schedule(&state, 4 * GRACE), (Some(1000), Some(20), Some(5 * GRACE)));
     assert_eq!(get_schedule(&state, 5 * GRACE), (None, Some(20), None));
 }
+
+#[test]
+fn later_changes_of_another_rule_postpone_nothing() {
+    const STEP: i64 = RULE_GRACE_NS / 7 * 6;
+    let mut state = create_state(3, 3);
+    change_rule(&mut state, &["crash"], Some(10), 0);
+    for step in 1..4 {
+        change_rule(&mut state, &["camera"], Some(100 - step as u64), step * STEP);
+        state = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
+        let expected_age = (step > 1).then_some(10);
+        assert_eq!(get_schedule(&state, step * STEP), (expected_age, None, Some(step * STEP + RULE_GRACE_NS)));
+    }
+    let rules = state.retention_grace.get_scheduled_rules(&state.retention.rules, 3 * STEP);
+    assert_eq!(rules.type_max_ages["camera"], 99);
+}
+
+#[test]
+fn released_encoding_of_a_grace_period_is_read() {
+    let rules = |max_age| RetentionRules { default_max_age: Some(max_age), ..RetentionRules::default() };
+    let bytes = postcard::to_stdvec(&(rules(20), Some(5_i64))).unwrap();
+    let grace: RetentionGrace = postcard::from_bytes(&bytes).unwrap();
+    assert_eq!([4, 5].map(|time| grace.get_scheduled_rules(&rules(10), time)), [rules(20), rules(10)]);
+}

@@ -35,6 +35,12 @@ type SharedStatus = Arc<Mutex<NodeJobStatus>>;
 #[derive(Default)]
 pub(crate) struct JobTable(Mutex<VecDeque<(u64, SharedStatus)>>);
 
+impl JobTable {
+    pub fn count_running(&self) -> usize {
+        self.0.lock().iter().filter(|(_, status)| !status.lock().finished).count()
+    }
+}
+
 /// Returns the status of a job, after starting it if it is unknown and `kind` is given.
 #[derive(Serialize, Deserialize)]
 struct PollJob {

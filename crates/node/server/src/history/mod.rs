@@ -7,6 +7,7 @@ mod holds;
 mod indexed_objects;
 pub mod jobs;
 mod losses;
+mod missed_expiry;
 mod replica_calls;
 
 use std::collections::BTreeSet;
@@ -76,6 +77,9 @@ pub(crate) fn connect_node(node: &Arc<Node>) {
     hold_check::register_handler(node);
     expired_copies::register_handler(node);
     adoption::register_handler(node);
+    if !node.history.archive.is_shared() {
+        node.tasks.spawn(missed_expiry::follow_expiries(Arc::downgrade(node)));
+    }
     indexed_objects::register_handler(node);
 }
 
@@ -160,8 +164,7 @@ impl Cluster for NodeCluster {
             return Ok(None);
         }
         let node = self.get_node()?;
-        let pause_end = state.restorations.last().map(|last| last.time.saturating_add(RESTORE_GRACE_NS));
-        if pause_end.is_some_and(|end| node.get_confirmed_time().is_none_or(|now| now < end)) {
+        if is_retention_paused(&node) {
             return Ok(None);
         }
         plan_retention(&node, RuleChoice::Scheduled).await
@@ -183,12 +186,17 @@ impl Cluster for NodeCluster {
             shard: batch.shard,
             node: node.id,
             time: node.get_wall_time(),
-            policy_version: batch.policy_version,
+            policy_version: batch.plan.policy_version,
             redacted_events: batch.counts.redacted_events,
             deleted_entries: batch.counts.deleted_entries,
             catalog_digest: batch.catalog_digest,
         };
-        let command = Command::Retention(RetentionCommand::RecordExpiry(expiry));
+        let mut command = Command::Retention(RetentionCommand::RecordExpiry(expiry));
+        let (state, cutoffs) = (self.control.get_state(), missed_expiry::get_cutoffs(&batch.plan));
+        let applied = &**state.retention_grace.get_applied_cutoffs();
+        if !node.history.archive.is_shared() && applied.combine(&cutoffs, i64::max) != *applied {
+            command = Command::Atomic(vec![command, Command::Retention(RetentionCommand::AdvanceCutoffs(cutoffs))]);
+        }
         self.control.propose(command).await.map(drop).map_err(|error| error.to_string())
     }
 
@@ -211,6 +219,12 @@ impl Cluster for NodeCluster {
         let control = self.control.clone();
         node.tasks.spawn(async move { drop(control.report_finding(finding).await) });
     }
+}
+
+/// Whether only an operator's command may delete anything, because of a recent restore.
+fn is_retention_paused(node: &Node) -> bool {
+    let pause_end = node.control.get_state().restorations.last().map(|last| last.time.saturating_add(RESTORE_GRACE_NS));
+    pause_end.is_some_and(|end| node.get_confirmed_time().is_none_or(|now| now < end))
 }
 
 /// Which rules a pass applies.

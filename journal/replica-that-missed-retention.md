@@ -1,0 +1,18 @@
+# A replica that missed retention kept serving expired payloads
+
+**Found by.** An independent test of the operator's tools, by a model.
+
+**Symptom.** Without an archive, a node that was down during `cbb retention apply` listed the payloads that the others called
+`expired`. With a rule in its grace period, that lasted up to 7 days.
+
+**Cause.** Each replica expires its own copy, and the log did not say which cutoffs the others had applied.
+
+**Fix.** An expiry also commits its cutoffs. A replica that is behind them starts a pass within a second of being ready, with
+the earlier of those and the present rules' cutoffs, and with the present holds. Following the logged time with the present
+rules was rejected: it would apply a newer rule during its grace period, and each pass would cause another. The node still
+serves its copy until that pass ends.
+
+**Test.** `node_that_missed_a_pass_deletes_the_same_payloads_and_no_others`.
+
+**Cost.** The command `AdvanceCutoffs`. Without an archive, each replica also follows the daily passes of the others, and
+runs one after each start.
