@@ -7,7 +7,7 @@ use std::time::Duration;
 use cbb_causality::{ClockPolicy, OverlapCache, PresencePlanner, Window, estimate_summary_times, list_undated_entries};
 use cbb_evidence::SkippedEntries;
 use cbb_format::{
-    NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags, TimeInterval,
+    NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, Summary, SummaryFlags, TimeInterval,
 };
 use cbb_storage::{BlockSummary, SearchInterrupt, StoreError, StreamIndex, StreamStatus};
 use futures::{StreamExt, TryStreamExt};
@@ -36,6 +36,8 @@ const MAX_ATTACHED_BYTES: usize = 4 << 20;
 const ENTRY_BYTES: u64 = 100;
 /// About the size of a live record, which is the least that a range of entries takes.
 const MIN_RECORD_BYTES: u64 = 4 << 10;
+/// The most entries of a forked stream that are read only to link the needed ones.
+const MAX_FORK_LINK_ENTRIES: u64 = 32_768;
 const MAX_CONCURRENT_SEAL_READS: usize = 64;
 
 /// One stream of a robot in an index lookup.
@@ -116,7 +118,7 @@ impl Service {
                 }
                 if let Some(search) = lookup.search.as_mut().filter(|search| search.presence.is_none()) {
                     if subject.status.is_forked {
-                        self.add_fork(&lookup.stream, search).await?;
+                        self.add_fork(&subject.status, search).await?;
                     }
                     exclude_unreadable(search, &unreadable);
                     entry_count += search.needed.get_count() - search.skippable.sequences.get_count();
@@ -144,13 +146,21 @@ impl Service {
 
     /// Adds the records at which the stream forks. They show the fork before its finding has reached
     /// the registry, and keep later entries of different branches from being taken for one chain.
-    async fn add_fork(&self, stream: &StreamKey, search: &mut StreamSearch) -> Result<(), ServiceError> {
-        let fork = skip_unreadable(self.store.find_fork(stream).await.map_err(ServiceError::from))?;
+    async fn add_fork(&self, status: &StreamStatus, search: &mut StreamSearch) -> Result<(), ServiceError> {
+        let fork = skip_unreadable(self.store.find_fork(&status.key).await.map_err(ServiceError::from))?;
         search.is_fork_unreadable = fork.is_none();
         if let Some(fork) = fork.flatten() {
             for record in [fork.held, fork.inserted] {
                 let SequenceRange { first, last } = record.get_summary().range.sequences;
                 search.needed.insert(SequenceRange::new(first, if record.is_tombstone() { first } else { last }));
+            }
+        }
+        // An evaluation takes each separate run of a forked chain for a branch, whose location is unknown.
+        if let [first, .., last] = *search.needed.get_ranges() {
+            let span = SequenceRange::new(first.first, last.last);
+            if span.get_count() - search.needed.get_count() <= MAX_FORK_LINK_ENTRIES {
+                let held = status.ranges.iter().filter_map(|range| range.sequences.intersect(&span));
+                held.for_each(|range| search.needed.insert(range));
             }
         }
         Ok(())

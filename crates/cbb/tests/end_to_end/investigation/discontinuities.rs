@@ -99,3 +99,28 @@ async fn zone_of_the_old_site_excludes_no_moved_robot() {
         assert_eq!((&answer["elsewhere"], &answer["unlocated"]), (&json!(["renamed"]), &json!(["unchanged"])));
     }
 }
+
+#[tokio::test]
+async fn later_fork_does_not_select_a_robot_that_was_elsewhere() {
+    let cluster = start_with_robots("", &["cart", "tug"]).await;
+    record_event(&cluster, "tug", json!({"type": "enter", "zone": "dock"})).await;
+    record_event(&cluster, "cart", json!({"type": "enter", "zone": "aisle"})).await;
+    close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    let selection = format!("{} --robot cart --zone dock", close_window(&cluster, Timestamp::now(), &["cart"]).await);
+    for _ in 0..6 {
+        record_with(&cluster, "cart", "", &[]).await;
+    }
+    let copy =
+        std::process::Command::new("cp").args(["-r", "cart", "image"]).current_dir(cluster.get_path("")).status();
+    assert!(copy.unwrap().success());
+    for directory in ["cart", "image"] {
+        record_event(&cluster, directory, json!({"type": "brake"})).await;
+    }
+    let has_fork =
+        async || crate::robot_session::list_finding_kinds(&cluster).await.contains(&"fork".into()).then_some(());
+    crate::harness::wait_until("the fork is reported", has_fork).await;
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    for source in [selection.as_str(), OFFLINE] {
+        assert_eq!(run_query(&cluster, source).await["elsewhere"], json!(["cart"]), "{source}");
+    }
+}

@@ -144,6 +144,8 @@ impl DecodedRobot {
                 (range.chain, range.class) == (chain, loaded.class) && range.sequences.intersect(&sequences).is_some()
             };
             match missing.iter().filter(is_needed).map(|range| range.sequences.last).max() {
+                // The cut entries of another branch would lack their seal.
+                Some(leaf_end) if leaf_end < sequences.last && !ends_leaf(&loaded, leaves, leaf_end) => {}
                 Some(leaf_end) if leaf_end < sequences.last => {
                     let result = truncate_segment(&loaded, leaf_end);
                     cut.push(
@@ -210,6 +212,12 @@ impl DecodedRobot {
         }
         is_changed
     }
+}
+
+/// Returns whether one of `leaves` ends with the entry of `loaded` at `sequence`.
+fn ends_leaf(loaded: &LoadedSegment, leaves: &[RangeLeaf], sequence: u64) -> bool {
+    iter_covering_leaves(leaves, loaded.segment.chain, loaded.class, sequence)
+        .any(|leaf| leaf.last_sequence == sequence && loaded.commits_to(sequence, cbb_format::Hash(leaf.last_hash)))
 }
 
 fn find_later_leaf_end(leaves: &[RangeLeaf], seal: &Seal) -> Option<u64> {

@@ -1,11 +1,11 @@
 //! Which entries date an event or a declared loss.
 
-use cbb_evidence::{Interval, Reason};
+use cbb_evidence::{DecodeOptions, Interval, Reason, RobotEvidence, assemble, decode_robot};
 use cbb_format::FindingKind;
 use cbb_format::system::SystemEvent;
 
 use crate::evaluation::list_types;
-use crate::recorder::{evaluate_all, parse, query, select};
+use crate::recorder::{create_header, evaluate_all, list_leaves, parse, query, select};
 use crate::robot::{Input, Robot};
 use crate::{MILLISECOND, SECOND, at};
 
@@ -125,4 +125,24 @@ fn declared_loss_reaches_into_an_earlier_boot() {
     // An age beyond the new clock's reading is known only as the type's bound, of 64 s or 4 s.
     assert_eq!(list_spans(Robot::boot, 18), [(Reason::Overflow, 10)]);
     assert_eq!(list_spans(Robot::boot, 3), []);
+}
+
+#[test]
+fn alignment_cuts_no_record_of_another_branch() {
+    let mut robot = Robot::start("cart");
+    robot.anchor(at(1000));
+    let mut other = robot.clone();
+    for time in [2000, 3000, 4000, 5000] {
+        robot.record(at(time), Input::new("tick"));
+        robot.seal();
+        other.record(at(time + 20_000), Input::new("other"));
+    }
+    other.seal();
+    let (header, leaves) = (create_header(select(0, 2000)), list_leaves(&robot));
+    let evidence = RobotEvidence { segments: robot.segments[..3].to_vec(), ..RobotEvidence::new(robot.record) };
+    let mut decoded = decode_robot(&header, evidence, DecodeOptions::default()).unwrap();
+    decoded.align_with_log(&header, &leaves, vec![robot.segments[3].clone(), other.segments[2].clone()]).unwrap();
+    let answer = assemble(header, vec![decoded]).unwrap();
+    assert!(answer.loaded_events().all(|event| !event.is_unsealed()));
+    assert_eq!(answer.loaded_events().filter(|event| event.event_type() == "tick").count(), 2);
 }
