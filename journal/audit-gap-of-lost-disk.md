@@ -20,3 +20,11 @@ switched off. The test that was expected to fail is now the first one below.
 
 **Test.** `names_the_period_of_an_isolated_node_that_lost_its_disk`, and
 `names_no_period_for_a_node_that_was_stopped_until_it_got_a_new_disk`.
+
+## A node without an earlier entry
+
+Another independent test of the operator's tools, by a model, stopped both observers first. The first fix then named a
+period only for a node with a committed entry, to spare first starts. Now only a node that has never served, or that starts
+during a restore, is exempt. So a disk that is replaced while all nodes are stopped gets a period too. The test is
+`names_the_period_of_a_lost_disk_that_no_peer_has_observed`. The same tester showed that declaring the node lost ends the
+warning and names no period. That is still open.

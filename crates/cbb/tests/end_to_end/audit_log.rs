@@ -237,3 +237,19 @@ async fn names_no_period_for_a_node_that_was_stopped_until_it_got_a_new_disk() {
     replace_disk(&cluster, 1).await;
     cluster.run("audit").await.assert_success();
 }
+
+#[tokio::test]
+async fn names_the_period_of_a_lost_disk_that_no_peer_has_observed() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.nodes.client().with_single_endpoint(2);
+    // This brings the node's registry up to date, and writes no entry.
+    client.get_json::<Value>("/v1/audit").await.unwrap();
+    for index in 0..2 {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    cluster.run(&format!("query {SELECTION}")).await.assert_success();
+    cluster.nodes.kill_node(2).await.unwrap();
+    std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(2)).unwrap();
+    cluster.run(START).await.assert_success();
+    cluster.run("audit --action query").await.assert_error(3, "node-3 was unreachable and then lost its disk");
+}

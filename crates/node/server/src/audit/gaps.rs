@@ -199,9 +199,10 @@ pub(super) async fn check_new_disk(copies: &Copies, queue: &mpsc::Sender<QueuedA
 
 async fn find_gap(copies: &Copies, start: Instant) -> Option<Gap> {
     let (control, own_id) = (&copies.control, copies.control.get_node_id());
-    // The leader clears `down_since` once the node serves.
-    let has_never_served = control.get_state().nodes.get(own_id).is_some_and(|it| it.down_since == Some(it.key.since));
-    if has_never_served {
+    let state = control.subscribe().wait_for(|state| state.nodes.get(own_id).is_some()).await.ok()?.clone();
+    // The leader clears `down_since` once the node serves, and a restoration names its own lost period.
+    let has_never_served = state.nodes.get(own_id).is_some_and(|it| it.down_since == Some(it.key.since));
+    if has_never_served || state.is_being_restored() {
         return None;
     }
     let assessments = loop {
@@ -222,11 +223,6 @@ async fn find_gap(copies: &Copies, start: Instant) -> Option<Gap> {
     let convert_age = |age: Duration| now - age.as_nanos() as i64;
     let own_heads = state.access.audit_heads.values().filter(|head| head.node == own_id);
     let last_entry_time = own_heads.map(|head| head.max_time).max();
-    // Without an observer, as when all nodes were stopped, only an earlier entry shows that there was another disk.
-    let has_served = last_entry_time > state.restorations.last().map(|restoration| restoration.time);
-    if !has_served && !assessments.iter().any(|it| it.is_suspect) {
-        return None;
-    }
     let replication_time = assessments.iter().filter_map(|it| it.replication_age).min().map(convert_age);
     let join_time = state.nodes.get(own_id)?.iter_keys().next()?.since;
     let to = convert_age(start.elapsed());
