@@ -6,6 +6,8 @@ from promise_check.history.answers import AuditLog
 from promise_check.history.records import (
     AccessAttempt,
     Failure,
+    InterruptedCall,
+    RedactionRefused,
     SiteChanged,
     TotalLoss,
     Verification,
@@ -45,6 +47,14 @@ FAILURE = create_call(40, status=1)
             "check_access_rules",
         ),
         (AccessAttempt(FAILURE, "bob", "auditor", None, "audit", None), "check_access_rules"),
+        (
+            AccessAttempt(
+                FAILURE, "bob", "investigator", "south", "explain", "south", (), RELAY.hash
+            ),
+            "check_access_rules",
+        ),
+        (InterruptedCall(create_call(80, status=1)), "check_one_fault_is_masked"),
+        (RedactionRefused(FAILURE, QUERY.selection, "brake"), "check_one_fault_is_masked"),
         (replace(QUERY, call=FAILURE, answer=None), "check_one_fault_is_masked"),
         (
             AccessAttempt(

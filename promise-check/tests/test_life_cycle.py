@@ -3,7 +3,13 @@ from msgspec.structs import replace
 
 from promise_check.history.records import AccessAttempt, KeyRotated, RobotFault, SiteChanged
 from promise_check.history.times import SECOND
-from tests.planting import change_answer, check_changed_answer, create_span, list_failed_checkers
+from tests.planting import (
+    OUTAGE,
+    change_answer,
+    check_changed_answer,
+    create_span,
+    list_failed_checkers,
+)
 from tests.valid_history import (
     FINAL_SOUTH_QUERY,
     QUERY,
@@ -41,8 +47,10 @@ def test_accepts_later_window_without_moved_robot():
     assert check_after_move(change_answer(LATER_QUERY, covered=("cart",))) == set()
 
 
-def test_accepts_moved_robot_with_unconfirmed_registry():
-    assert check_after_move(change_answer(LATER_QUERY, registry_confirmed=False)) == set()
+def test_accepts_moved_robot_with_unconfirmed_registry_only_in_outage():
+    query = change_answer(LATER_QUERY, registry_confirmed=False)
+    assert check_after_move(query, OUTAGE) == set()
+    assert check_after_move(query) == {"check_answers_follow_site_changes"}
 
 
 def test_detects_backdated_move():

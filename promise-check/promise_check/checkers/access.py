@@ -5,7 +5,9 @@ from collections.abc import Iterator
 
 from promise_check.checkers.violation import Violation
 from promise_check.history.records import AccessAttempt, AuditRead
+from promise_check.history.times import NEVER
 from promise_check.model.history import History
+from promise_check.model.storage import find_acknowledgement_times
 
 EVENT_READERS = {"administrator", "investigator"}
 PERMITTED_ROLES = {
@@ -24,14 +26,15 @@ FILTERED_ACTIONS = {"sites", "audit"}
 
 
 def check_access_rules(history: History) -> Iterator[Violation]:
+    saved_times = find_acknowledgement_times(history)
     for attempt in history.get_records(AccessAttempt):
         call = attempt.call
         is_in_scope = attempt.scope in (None, attempt.site) or attempt.action in FILTERED_ACTIONS
         if attempt.role in PERMITTED_ROLES[attempt.action] and is_in_scope:
             expected = {0, 3}
             if attempt.action == "explain":
-                # The event may not be saved yet, and its causes may be outside the scope.
-                expected = {0, 1, 2} if attempt.scope else {0, 2}
+                is_saved = saved_times.get(attempt.event_hash, NEVER) < call.started
+                expected = {0} if is_saved else {0, 1, 2} if attempt.scope else {0, 2}
             if call.status not in expected and not history.overlaps_outage(call):
                 yield Violation.from_exit(call)
         elif call.status in (0, 3):

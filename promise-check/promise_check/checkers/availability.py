@@ -3,8 +3,18 @@
 from collections.abc import Iterator
 
 from promise_check.checkers.violation import Violation
-from promise_check.history.records import Failure, FindingsRead, Query, SiteChanged
+from promise_check.history.records import (
+    Failure,
+    FindingsRead,
+    InterruptedCall,
+    Query,
+    RedactionRefused,
+    SiteChanged,
+)
+from promise_check.history.times import NEVER
 from promise_check.model.history import History
+from promise_check.model.selection import is_in_result, select_robots
+from promise_check.model.storage import find_acknowledgement_times
 
 
 def check_one_fault_is_masked(history: History) -> Iterator[Violation]:
@@ -14,6 +24,12 @@ def check_one_fault_is_masked(history: History) -> Iterator[Violation]:
     for call in calls:
         if call.status != 0 and not history.overlaps_outage(call):
             yield Violation.from_exit(call)
+    for interrupted in history.get_records(InterruptedCall):
+        if not history.get_node_faults(interrupted.call.started, interrupted.call.finished):
+            yield Violation.from_exit(interrupted.call)
+    for refusal in history.get_records(RedactionRefused):
+        if _has_saved_event_of_type(history, refusal) and not history.overlaps_outage(refusal.call):
+            yield Violation.from_exit(refusal.call)
     for query, answer in history.answers:
         robots = {span.robot for span in answer.incomplete if span.reason == "replicas_unavailable"}
         if robots and not history.overlaps_outage(query.call):
@@ -36,6 +52,21 @@ def check_agents_exit_cleanly(history: History) -> Iterator[Violation]:
 def check_run_is_not_empty(history: History) -> Iterator[Violation]:
     if not history.final_hashes:
         yield Violation.from_time(0, "no final answer has an event")
+
+
+def _has_saved_event_of_type(history: History, refusal: RedactionRefused) -> bool:
+    saved_times, selection = find_acknowledgement_times(history), refusal.selection
+    events = [
+        record
+        for record in history.list_events_in_window(selection)
+        if saved_times.get(record.hash, NEVER) < refusal.call.started
+    ]
+    selected = select_robots(selection, events)
+    return any(
+        record.event.type == refusal.event_type
+        and is_in_result(selection, selected, record.robot, record.event)
+        for record in events
+    )
 
 
 def _is_refused_before_move(history: History, query: Query) -> bool:

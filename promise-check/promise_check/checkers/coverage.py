@@ -36,7 +36,7 @@ def check_every_robot_is_classified(history: History) -> Iterator[Violation]:
             "both covered and incomplete": incomplete.intersection(answer.covered),
             "outside the selection": named - {period.robot for period in candidates},
         }
-        if answer.registry_confirmed:
+        if not history.can_have_stale_registry(query.call, answer):
             problems["neither covered nor incomplete"] = expected - named
         for problem, robots in problems.items():
             if robots:

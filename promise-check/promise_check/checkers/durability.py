@@ -58,7 +58,7 @@ def _find_stale_answers(history: History, saved_times: Mapping[str, int]) -> Ite
             span.robot for span in answer.incomplete if span.reason == "replicas_unavailable"
         }
         is_outage = history.overlaps_outage(query.call)
-        if is_outage and not answer.registry_confirmed:
+        if history.can_have_stale_registry(query.call, answer):
             # The answer says that its registry may lack the newest robots.
             named = {span.robot for span in answer.incomplete}.union(answer.covered)
             unavailable |= history.enrolments.keys() - named

@@ -13,7 +13,9 @@ def check_answers_follow_site_changes(history: History) -> Iterator[Violation]:
     """An answer has a robot's coverage and events only for the robot's time in the site."""
     for query, answer in history.answers:
         selection = query.selection
-        registry_time = query.call.started if answer.registry_confirmed else 0
+        registry_time = (
+            0 if history.can_have_stale_registry(query.call, answer) else query.call.started
+        )
         claims: list[tuple[object, str, int, int]] = [
             *(("`covered`", robot, selection.start, selection.end) for robot in answer.covered),
             *((span, span.robot, span.end, span.end) for span in answer.incomplete),
@@ -49,7 +51,7 @@ def check_revoked_uploads_are_marked(history: History) -> Iterator[Violation]:
                 is_valid = (
                     recorded is None
                     or history.agents[recorded.agent].time < revocation_time
-                    or not answer.registry_confirmed
+                    or history.can_have_stale_registry(query.call, answer)
                 )
             if not is_valid:
                 yield Violation.from_call(

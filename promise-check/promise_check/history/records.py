@@ -159,6 +159,20 @@ class Query(_Record, frozen=True):
     is_final: bool = False
 
 
+class RedactionRefused(_Record, frozen=True):
+    """An export that was refused because no event of `selection` has `event_type`."""
+
+    call: Call
+    selection: Selection
+    event_type: str
+
+
+class InterruptedCall(_Record, frozen=True):
+    """A call whose response ended early, and which was repeated."""
+
+    call: Call
+
+
 class FileExport(_Record, frozen=True):
     """A file with `row_count` events. `summary` is the coverage that it carries."""
 
@@ -238,6 +252,8 @@ class AccessAttempt(_Record, frozen=True):
     # Of the events whose payload the response contains: all of a robot that moves, and each
     # other robot's first and last.
     disclosed_events: tuple[ListedEvent, ...] = ()
+    # For `explain`: the hash of the event.
+    event_hash: str = ""
 
 
 class AuditRead(_Record, frozen=True):
@@ -287,6 +303,8 @@ Record = (
     | NotRecorded
     | Saved
     | Query
+    | RedactionRefused
+    | InterruptedCall
     | FileExport
     | ArchiveRead
     | RetentionRead

@@ -76,6 +76,10 @@ class History:
         faults = self.get_node_faults(call.started, call.finished)
         return not all(fault.is_tolerated for fault in faults)
 
+    def can_have_stale_registry(self, call: Call, answer: Answer) -> bool:
+        """Return whether `answer` says so, and an outage explains it."""
+        return not answer.registry_confirmed and self.overlaps_outage(call)
+
     def list_site_periods(self, robot: str, site: str) -> list[SitePeriod]:
         return [period for period in self._site_periods.get(robot, ()) if period.site == site]
 

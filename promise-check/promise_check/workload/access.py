@@ -34,7 +34,13 @@ class _Requester:
         }
 
     def _attempt_action(
-        self, fleet: Fleet, user: User, action: str, site: str | None, arguments: list[str]
+        self,
+        fleet: Fleet,
+        user: User,
+        action: str,
+        site: str | None,
+        arguments: list[str],
+        event_hash: str = "",
     ) -> list[Record]:
         call, stdout = user.run_command(*arguments)
         records: list[Record] = []
@@ -47,7 +53,9 @@ class _Requester:
         self._bundle.unlink(missing_ok=True)
         has_events = action in ("query", "search", "explain", "export") and call.status == 0
         events = _list_disclosed_events(fleet, stdout) if has_events and stdout else ()
-        attempt = AccessAttempt(call, user.name, user.role, user.scope, action, site, events)
+        attempt = AccessAttempt(
+            call, user.name, user.role, user.scope, action, site, events, event_hash
+        )
         return [*records, attempt]
 
 
@@ -82,7 +90,7 @@ class AccessClient(_Requester):
         }
         action, arguments = self._random.choice(list((site_actions | cluster_actions).items()))
         target = site if action in site_actions else None
-        return self._attempt_action(fleet, user, action, target, arguments)
+        return self._attempt_action(fleet, user, action, target, arguments, recorded.hash)
 
 
 class ScopedReader(_Requester):

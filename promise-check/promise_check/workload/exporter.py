@@ -6,7 +6,7 @@ from pathlib import Path
 from promise_check.faults.corruption import BUNDLE_MUTATIONS
 from promise_check.history.answers import Answer, parse_document
 from promise_check.history.bundle_file import read_bundle_contents
-from promise_check.history.records import Query, Record, Selection, Verification
+from promise_check.history.records import Query, Record, RedactionRefused, Selection, Verification
 from promise_check.system.context import Context
 from promise_check.workload.fleet import EVENT_TYPES, Fleet
 from promise_check.workload.selections import SelectionGenerator, format_selection
@@ -41,7 +41,8 @@ class Exporter:
         export, _ = self._user.run_command("export", *format_selection(selection), *options)
         # docs/threat-model.md: a `--redact-type` that matches no event is refused.
         if redacted_types and export.status == 2 and "cannot redact type" in export.stderr:
-            return self.export_selection(selection, trust_root)
+            refusal = RedactionRefused(export, selection, redacted_types[0])
+            return [refusal, *self.export_selection(selection, trust_root)]
         if export.status != 0:
             return [Query(export, selection, None, self._user.name, "export")]
 

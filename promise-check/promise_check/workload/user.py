@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from promise_check.history.answers import Document, parse_document
-from promise_check.history.records import Call
+from promise_check.history.records import Call, InterruptedCall
 from promise_check.system.cluster_client import ClusterClient
 from promise_check.system.context import Context
 
@@ -32,6 +32,7 @@ class User:
         call, stdout = self._context.run_command(*arguments, "--config", config_file)
         # docs/api.md: a stream that fails after its status is an error, and may be repeated.
         if call.status == 1 and "was interrupted" in call.stderr:
+            self._context.history.append(InterruptedCall(call))
             return self._context.run_command(*arguments, "--config", config_file)
         return call, stdout
 

@@ -148,8 +148,10 @@ async fn log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks() {
 
     let document = export_until(&cluster, &selection, "all.cbb", "witnessed_before").await;
     assert_eq!((&document["event_count"], &document["covered"]), (&json!(6), &json!(["cart"])), "{document}");
-    // How soon the witness answers depends on the machine's load.
-    assert!(list_field(&document["unwitnessed"], "code").iter().all(|code| code.starts_with("late_")), "{document}");
+    // A witness is late after 60 s, which a loaded machine can take.
+    let can_be_late = Timestamp::now().duration_since(start).as_secs() >= 60;
+    let codes = list_field(&document["unwitnessed"], "code");
+    assert!(codes.iter().all(|code| can_be_late && code.starts_with("late_")), "{document}");
     // A later export still shows when the early events were first witnessed. Witness times are whole seconds.
     let export_time = Timestamp::now() + jiff::SignedDuration::from_secs(1);
     wait_until("the witness's clock passes export_time", async || (Timestamp::now() > export_time).then_some(())).await;

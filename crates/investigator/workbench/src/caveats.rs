@@ -22,3 +22,21 @@ pub fn list_caveats(summary: &AnswerSummary) -> Vec<String> {
     let name_lists = name_lists.into_iter().filter(|(_, names)| !names.is_empty());
     sentences.chain(name_lists.map(|(text, names)| format!("{text}: {}.", names.join(", ")))).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_each_unconfirmed_statement() {
+        let list_for = |[is_registry_confirmed, is_fork_absence_confirmed, is_order_confirmed]: [bool; 3]| {
+            let summary = AnswerSummary { covered: vec!["cart".into()], ..AnswerSummary::default() };
+            list_caveats(&AnswerSummary { is_registry_confirmed, is_fork_absence_confirmed, is_order_confirmed, ..summary })
+        };
+        assert_eq!(list_for([true; 3]), [""; 0]);
+        for (index, expected) in ["list of robots", "unknown fork", "logical clock"].into_iter().enumerate() {
+            let caveats = list_for(std::array::from_fn(|other| other != index));
+            assert!(matches!(&caveats[..], [text] if text.contains(expected)), "{caveats:?}");
+        }
+    }
+}

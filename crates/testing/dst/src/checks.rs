@@ -152,10 +152,16 @@ impl AnswerCheck<'_> {
         if let Some((_, event)) = visit.filter(|_| summary.elsewhere.contains(&name)) {
             return Err(format!("P4: {} is in the area, and its robot is called elsewhere", describe_event(event)));
         }
-        // A pose in a missing span cannot select its robot, even if it is still in force at a stored event.
+        // A pose in a missing span cannot select its robot, so the last stored one decides.
         let has_stored_visit = owed_events.clone().any(|(_, TrueEvent { location, .. })| {
-            let is_pose_missing = location.pose_event.is_some_and(|index| is_named(&self.truth.events[index]));
-            Location { point: location.point.filter(|_| !is_pose_missing), ..*location }.is_in_area(selection)
+            let get_pose_event = |location: &Location| location.pose_event.map(|index| &self.truth.events[index]);
+            let get_previous = |event: &&TrueEvent| {
+                let mut predecessors = event.predecessors.iter().map(|index| &self.truth.events[*index]);
+                get_pose_event(&predecessors.find(|it| it.robot == robot)?.location)
+            };
+            let stored = std::iter::successors(get_pose_event(location), get_previous).find(|it| !is_named(it));
+            Location { point: location.point.and(stored.and_then(|it| it.location.point)), ..*location }
+                .is_in_area(selection)
         });
         if has_area && !has_stored_visit && !summary.selected.contains(&name) {
             return Ok(());

@@ -15,9 +15,10 @@ async fn object_of_a_killed_pass_is_deleted_after_a_day_and_a_committed_one_is_k
     let incident = Incident::record(&cluster, &create_events("lidar")).await;
     proxy.set_fault(Some(Fault::StalledCommit));
     let mut command = cluster.build_command("archive run --all".split(' ')).spawn().unwrap();
-    let orphan = wait_until("the object is uploaded", async || find_objects(&bucket, "/objects/").await.pop()).await;
+    wait_until("the object is uploaded", async || find_objects(&bucket, "/objects/").await.pop()).await;
     command.kill().await.unwrap();
     restart_nodes(&cluster, |_| ()).await;
+    let orphans = find_objects(&bucket, "/objects/").await;
     // This pass also leaves its marker, but its entry is committed.
     proxy.set_fault(Some(Fault::LostCommitReply));
     cluster.run("archive run --all").await.assert_error(1, "cannot upload catalog/");
@@ -26,8 +27,11 @@ async fn object_of_a_killed_pass_is_deleted_after_a_day_and_a_committed_one_is_k
     assert_eq!(find_objects(&bucket, "/uploads/").await.len(), 2);
 
     advance_clocks(&cluster, 2).await;
-    assert_ne!(run_job(&cluster, "archive run --all", "deleted_objects").await, 0);
-    assert_eq!(find_objects(&bucket, orphan.filename().unwrap()).await, []);
+    let mut deleted = find_objects(&bucket, "/objects/").await;
+    assert_eq!(run_job(&cluster, "archive run --all", "deleted_objects").await, orphans.len() as u64);
+    let remaining = find_objects(&bucket, "/objects/").await;
+    deleted.retain(|path| !remaining.contains(path));
+    assert_eq!(deleted, orphans);
     assert_eq!(find_objects(&bucket, "/uploads/").await, []);
     incident.assert_unchanged(&cluster).await;
     assert!(cluster.run("scrub").await.assert_success().stdout.contains(" 0 damaged"));

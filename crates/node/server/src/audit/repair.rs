@@ -20,7 +20,7 @@ const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 const VERIFICATION_PAUSE: Duration = Duration::from_millis(100);
 /// The pause between two passes that verify all local copies.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
-/// A chain that no node has is sought in the archive once in this many passes.
+/// A chain that no node has is sought in the archive at doubling intervals after the start, up to this many passes.
 const PASSES_PER_ARCHIVE_READ: u64 = 64;
 
 /// Proposes the heads of this node's copies, also those of a writer that has died.
@@ -101,7 +101,8 @@ pub(super) async fn restore_copies(copies: Arc<Copies>) {
                 copies.copy_states.lock().insert(head.chain, CopyState::Complete(head.byte_count));
                 continue;
             }
-            match restore_copy(&copies, &head, pass_index.is_multiple_of(PASSES_PER_ARCHIVE_READ)).await {
+            let reads_archive = pass_index.is_power_of_two() || pass_index.is_multiple_of(PASSES_PER_ARCHIVE_READ);
+            match restore_copy(&copies, &head, reads_archive).await {
                 RestoreOutcome::Restored => {}
                 RestoreOutcome::WriteFailed => missing_count += 1,
                 // Waiting cannot restore a chain that no member has.

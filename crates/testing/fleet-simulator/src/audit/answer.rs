@@ -83,6 +83,10 @@ pub struct AnswerAudit<'a> {
     cursors: HashMap<usize, Vec<BootCursor>>,
     position: usize,
     expected_payload: Vec<u8>,
+    /// The genuine targets of the `unchecked` citations.
+    unchecked_targets: Vec<EventId>,
+    /// Whether an event that is not context has an `unchecked` citation.
+    has_unchecked_result: bool,
     result: AuditResult,
 }
 
@@ -94,6 +98,8 @@ impl<'a> AnswerAudit<'a> {
             cursors: HashMap::new(),
             position: 0,
             expected_payload: Vec::new(),
+            unchecked_targets: Vec::new(),
+            has_unchecked_result: false,
             result: AuditResult::default(),
         }
     }
@@ -121,8 +127,11 @@ impl<'a> AnswerAudit<'a> {
 
     /// Checks order and coverage, and returns everything found.
     pub fn finish(self, coverage: &Coverage) -> AuditResult {
-        let context = self.context;
+        let (context, has_unchecked_result) = (self.context, self.has_unchecked_result);
         let (listings, mut result) = self.check_order();
+        if has_unchecked_result && !coverage.lacks_quorum {
+            result.add_violation(Check::WrongCitationStatus, "a citation is unchecked although a quorum answered");
+        }
         coverage::check_coverage(context, &listings, coverage, &mut result);
         result
     }
@@ -138,6 +147,13 @@ impl<'a> AnswerAudit<'a> {
         }
         order::check_chain_order(self.context, &listings, &mut self.result);
         listings.values_mut().for_each(|listed| listed.sort_unstable());
+        for target in self.unchecked_targets {
+            let listed = listings.get(&(target.robot_index, target.boot_index)).map_or(&[][..], Vec::as_slice);
+            if listed.binary_search_by_key(&target.sequence, |(sequence, _)| *sequence).is_ok() {
+                self.result
+                    .add_violation(Check::WrongCitationStatus, format_args!("{target:?} is listed and unchecked"));
+            }
+        }
         order::check_causal_order(self.context, &listings, &mut self.result);
         (listings, self.result)
     }
@@ -212,12 +228,18 @@ impl<'a> AnswerAudit<'a> {
         Ok(())
     }
 
-    fn check_citations(&self, event: &EventTruth, listed: &ListedEvent) -> Result<(), (Check, String)> {
+    fn check_citations(&mut self, event: &EventTruth, listed: &ListedEvent) -> Result<(), (Check, String)> {
         if listed.citations.len() != event.citations.len() {
             let message = format!("citation_count={}, expected={}", listed.citations.len(), event.citations.len());
             return Err((Check::ChangedEvent, message));
         }
         for (citation, expected) in listed.citations.iter().zip(&event.citations) {
+            if citation.status == "unchecked" {
+                self.has_unchecked_result |= !listed.is_context;
+                if let CitationTruth::Genuine(target) = expected {
+                    self.unchecked_targets.push(*target);
+                }
+            }
             let is_status_right = match expected {
                 CitationTruth::Nonexistent => {
                     citation.status == "pending" || listed.is_context && citation.status == "unchecked"

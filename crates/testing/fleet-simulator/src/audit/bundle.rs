@@ -56,7 +56,13 @@ fn audit_answer(context: AuditContext, answer: &Answer) -> Result<AuditResult, E
     let summary = answer.get_summary();
     let [covered, selected, elsewhere] =
         [&summary.covered, &summary.selected, &summary.elsewhere].map(|names| names.iter().cloned().collect());
-    let mut coverage = Coverage { covered, selected, elsewhere, ..Coverage::default() };
+    let mut coverage = Coverage {
+        covered,
+        selected,
+        elsewhere,
+        lacks_quorum: !summary.is_fork_absence_confirmed,
+        ..Coverage::default()
+    };
     for row in &summary.incomplete {
         let span = MissingSpan { reason: row.reason.as_str().to_owned(), times_ns: row.from..=row.to };
         coverage.incomplete.entry(row.robot.to_string()).or_default().push(span);

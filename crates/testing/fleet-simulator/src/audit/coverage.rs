@@ -40,6 +40,8 @@ pub struct Coverage {
     pub elsewhere: BTreeSet<String>,
     /// Missing spans by robot name.
     pub incomplete: BTreeMap<String, Vec<MissingSpan>>,
+    /// Whether the answer says that too few replicas answered.
+    pub lacks_quorum: bool,
 }
 
 /// Checks every robot of the site that the selection can name. `listings` is in sequence order.

@@ -23,6 +23,7 @@ struct SummaryLine {
 
 #[derive(Deserialize)]
 struct Summary {
+    fork_absence_confirmed: bool,
     covered: BTreeSet<String>,
     selected: BTreeSet<String>,
     elsewhere: BTreeSet<String>,
@@ -72,8 +73,10 @@ pub fn audit_rows(context: AuditContext, rows: &[EventRow]) -> Result<(Listings,
 /// Compares the `jsonl` response to a query with the truth.
 pub fn audit_query(context: AuditContext, body: &[u8]) -> Result<AuditResult, ParseError> {
     let mut deserializer = serde_json::Deserializer::from_slice(body);
-    let Summary { covered, selected, elsewhere, incomplete } = SummaryLine::deserialize(&mut deserializer)?.summary;
-    let mut coverage = Coverage { covered, selected, elsewhere, ..Coverage::default() };
+    let Summary { covered, selected, elsewhere, incomplete, fork_absence_confirmed } =
+        SummaryLine::deserialize(&mut deserializer)?.summary;
+    let mut coverage =
+        Coverage { covered, selected, elsewhere, lacks_quorum: !fork_absence_confirmed, ..Coverage::default() };
     for row in incomplete {
         let span = MissingSpan { reason: row.reason, times_ns: parse_time_ns(&row.from)?..=parse_time_ns(&row.to)? };
         coverage.incomplete.entry(row.robot).or_default().push(span);

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_api::ErrorCode;
 use cbb_api::query::ExportRequest;
 use cbb_evidence::Threads;
 use cbb_retrieval::fetch_bundle;
@@ -117,20 +116,6 @@ async fn audit_selection(world: Arc<World>, selection: Selection, endpoint_index
                 audit_bundle(context, bundle, &world.trust_root, &Threads)
             };
             tokio::task::spawn_blocking(audit).await.expect("an audit panicked")
-        }
-        // Citations, and the blocks at the ends of a short window, also take memory.
-        Err(error) if error.get_code() == Some(ErrorCode::TooLarge) && selection.robot_indexes.len() != 1 => {
-            let mut robot_indexes = selection.robot_indexes.clone();
-            if robot_indexes.is_empty() {
-                let site = &world.plan.sites[selection.site_index];
-                robot_indexes.extend(site.iter_robot_indexes().filter(|&index| world.is_enrolled(index)));
-            }
-            let mut result = AuditResult::default();
-            for half in robot_indexes.chunks(robot_indexes.len().div_ceil(2)) {
-                let half = Selection { robot_indexes: half.to_vec(), ..selection.clone() };
-                result.merge(Box::pin(audit_selection(world.clone(), half, endpoint_index)).await);
-            }
-            result
         }
         Err(error) => {
             let mut result = AuditResult::default();

@@ -163,8 +163,10 @@ pub async fn run_scenario(
         audit.merge(audit_findings(&world, &mut totals.finding_counts).await?);
         let (saved_count, audited_count) = (measurements.saved_event_count, measurements.audit.audited_event_count);
         if audited_count < saved_count {
+            // The events of a query that failed were not looked for.
+            let has_failed_query = measurements.audit.violation_counts.contains_key(&Check::FailedQuery);
             audit.add_violation(
-                Check::LostEvent,
+                if has_failed_query { Check::FailedQuery } else { Check::LostEvent },
                 format_args!("the audit found {audited_count} of {saved_count} acknowledged events"),
             );
         }

@@ -161,8 +161,7 @@ fn choose_zones(world: &World, selection: &Selection, robot_count: usize, rng: &
         }
     }
     if zone_indexes.is_empty() {
-        // A draw by popularity would mostly select several hundred robots.
-        zone_indexes.extend(visitors.first().map(|(zone_index, _)| *zone_index));
+        zone_indexes.push(site.layout.choose_zone(rng));
     }
     zone_indexes
 }

@@ -1,0 +1,22 @@
+# Checks that were weakened after failing runs
+
+**Found by** an independent review of the history up to b6ae856, by a model.
+
+| Check | It now requires |
+|---|---|
+| Promise check: scoped `explain` | Status 0 for an event that was acknowledged |
+| Promise check: an unconfirmed registry | An outage, in all three checkers |
+| Promise check: an interrupted response | A node fault during the first call, which is recorded |
+| Promise check: a refused `--redact-type` | That no acknowledged event of the result has that type |
+| Promise check in CI | `--key-rotation` |
+| Simulator's audit: `unchecked` | `fork_absence_confirmed: false` outside the context, and a target that is not listed |
+| Simulator's final audit | That no export is too large. It divided such a selection silently |
+| Simulator's queries | The draw of a zone by popularity, and queries from the start of `large-fleet.toml` |
+| Deterministic simulation: a missing pose | Selection if the last stored pose is in the area |
+| `log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks` | No `late_*` label unless 60 s have passed |
+| `object_of_a_killed_pass_is_deleted_after_a_day_and_a_committed_one_is_kept` | That exactly the orphans are deleted |
+
+The simulator also printed `LostEvent` for the events of its own refused queries. That is now `FailedQuery`, and still fails the run.
+
+Not restored: queries during the cut of a warehouse, which was a run on several machines; and one audit entry for each attempt of an
+export, since the client does not expose its number of attempts. `large-fleet.toml` has not been run again at its full size.
