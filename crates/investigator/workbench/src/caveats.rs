@@ -31,7 +31,12 @@ mod tests {
     fn lists_each_unconfirmed_statement() {
         let list_for = |[is_registry_confirmed, is_fork_absence_confirmed, is_order_confirmed]: [bool; 3]| {
             let summary = AnswerSummary { covered: vec!["cart".into()], ..AnswerSummary::default() };
-            list_caveats(&AnswerSummary { is_registry_confirmed, is_fork_absence_confirmed, is_order_confirmed, ..summary })
+            list_caveats(&AnswerSummary {
+                is_registry_confirmed,
+                is_fork_absence_confirmed,
+                is_order_confirmed,
+                ..summary
+            })
         };
         assert_eq!(list_for([true; 3]), [""; 0]);
         for (index, expected) in ["list of robots", "unknown fork", "logical clock"].into_iter().enumerate() {

@@ -169,7 +169,7 @@ fn right_answer_passes_and_is_counted() {
 #[test]
 fn each_planted_defect_fails_its_check() {
     type PlantDefect = fn(&mut Vec<ListedEvent>);
-    let defects: [(Check, PlantDefect); 14] = [
+    let defects: [(Check, PlantDefect); 15] = [
         (Check::LostEvent, |events| drop(events.remove(4))),
         (Check::UnknownEvent, |events| events.insert(1, events[0].clone())),
         (Check::UnknownEvent, |events| events.push(ListedEvent { sequence: 99, ..events[0].clone() })),
@@ -180,6 +180,9 @@ fn each_planted_defect_fails_its_check() {
         (Check::ChangedEvent, |events| events[7].citations.clear()),
         (Check::ChangedEvent, |events| events[7].citations[0].sequence = 9),
         (Check::WrongCitationStatus, |events| events[7].citations[0].status = "pending"),
+        (Check::WrongCitationStatus, |events| {
+            (events[7].is_context, events[7].citations[0].status) = (true, "unchecked")
+        }),
         (Check::WrongTime, |events| events[0].interval_ns = events[1].interval_ns.clone()),
         (Check::WrongTime, |events| events[3].proven_interval_ns = 0..=8 * SECOND),
         (Check::WrongOrder, |events| events.swap(0, 3)),
@@ -325,7 +328,7 @@ fn query_response_is_audited_like_a_bundle() {
     fixture.selection.robot_indexes = vec![1];
     let audit = |sequences: &[u64]| {
         let names = [&fixture.plan.robots[1].name];
-        let summary = json!({"summary": {"covered": names, "selected": names, "elsewhere": [], "incomplete": []}});
+        let summary = json!({"summary": {"covered": names, "selected": names, "elsewhere": [], "incomplete": [], "fork_absence_confirmed": true}});
         let rows = fixture.list_rows(&Vec::from_iter(sequences.iter().map(|&sequence| (1, sequence))));
         let body = String::from_iter([summary].iter().chain(&rows).map(|line| format!("{line}\n")));
         fixture.run_audit(|context| audit_query(context, body.as_bytes()))
