@@ -1,6 +1,7 @@
 """Process control for a loopback cluster and for `cbb agent --stdio` clients."""
 
 import collections
+import contextlib
 import datetime
 import json
 import os
@@ -23,15 +24,9 @@ def format_time(nanoseconds):
     return time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(seconds)) + f".{fraction:09d}Z"
 
 
-_seconds_cache = {}
-
-
 def parse_time(text):
     """Converts an RFC 3339 UTC `text` with nine fraction digits to nanoseconds."""
-    prefix = text[:19]
-    if prefix not in _seconds_cache:
-        _seconds_cache[prefix] = int(datetime.datetime.fromisoformat(prefix + "+00:00").timestamp()) * SECOND
-    return _seconds_cache[prefix] + int(text[20:29])
+    return int(datetime.datetime.fromisoformat(text[:19] + "+00:00").timestamp()) * SECOND + int(text[20:29])
 
 
 def wait_until(predicate, timeout_seconds, interval_seconds=0.05):
@@ -51,7 +46,7 @@ def format_selection(site, start, end, *options):
 class Cluster:
     """A cluster from `cbb cluster start`. It signals only the process ids in its own directory."""
 
-    def __init__(self, name, node_count=3, settings=""):
+    def __init__(self, name, settings=""):
         self.directory = Path(WORK_DIRECTORY) / name
         shutil.rmtree(self.directory, ignore_errors=True)
         (self.directory / "archive").mkdir(parents=True)
@@ -60,7 +55,7 @@ class Cluster:
         (self.directory / "settings.toml").write_text(settings)
         self.config = self.data_directory / "client.toml"
         self.trust_root = self.data_directory / "trust-root.json"
-        self.nodes = [f"node-{index + 1}" for index in range(node_count)]
+        self.nodes = ["node-1", "node-2", "node-3"]
         self.children, self.agents = {}, []
         self.run_checked(
             "cluster",
@@ -68,12 +63,11 @@ class Cluster:
             "--data-dir",
             self.data_directory,
             "--nodes",
-            node_count,
+            len(self.nodes),
             "--node-settings",
             self.directory / "settings.toml",
         )
         self.process_ids = {node: int((self.data_directory / node / "node.pid").read_text()) for node in self.nodes}
-        self.node_configs = {node: self.write_client_config(node, is_exclusive=False) for node in self.nodes}
 
     def __enter__(self):
         return self
@@ -161,7 +155,7 @@ class Cluster:
         return self.data_directory / node / "data"
 
     def enroll_robot(self, name, site):
-        agent = Agent(self, name, site)
+        agent = Agent(self, name)
         self.run_checked("robot", "enroll", name, "--site", site, "--robot-dir", agent.directory)
         self.agents.append(agent)
         return agent
@@ -170,48 +164,19 @@ class Cluster:
 class Event:
     """One request to an agent. Its true time lies between `sent_at` and `answered_at`."""
 
-    __slots__ = (
-        "robot",
-        "boot",
-        "request",
-        "cited",
-        "sent_at",
-        "answered_at",
-        "sequence",
-        "hash",
-        "token",
-        "saved_at",
-        "error",
-        "zone",
-        "position",
-        "clock",
-        "exists",
-        "checksum",
-    )
-
-    def __init__(self, robot, boot, request, cited):
-        self.robot, self.boot, self.request, self.cited = robot, boot, request, cited
-        self.sent_at = time.time_ns()
-        self.answered_at = self.sequence = self.hash = self.token = self.saved_at = self.error = None
-
-
-class Boot:
-    """One agent process."""
-
-    def __init__(self, is_offline):
-        self.is_offline, self.started_at, self.ended_at, self.is_killed = is_offline, time.time_ns(), None, False
-        self.events, self.exit_status = [], None
+    def __init__(self, robot):
+        self.robot, self.sent_at = robot, time.time_ns()
+        self.answered_at = self.sequence = self.hash = None
 
 
 class Agent:
-    def __init__(self, cluster, name, site):
-        self.name, self.site, self.directory = name, site, cluster.directory / "robots" / name
+    def __init__(self, cluster, name):
+        self.name, self.directory = name, cluster.directory / "robots" / name
         self.directory.parent.mkdir(exist_ok=True)
-        self.process, self.boots, self.saved_ranges = None, [], []
-        self.last_event, self.lock, self.is_accepting = None, threading.Lock(), False
+        self.process, self.saved_ranges = None, []
 
     def start_process(self, *options):
-        boot, self.pending = Boot("--offline" in options), collections.deque()
+        self.pending = collections.deque()
         with open(f"{self.directory}.log", "a") as log:
             self.process = subprocess.Popen(
                 [CBB, "agent", "--robot-dir", self.directory, "--stdio", *options],
@@ -220,84 +185,55 @@ class Agent:
                 stderr=log,
                 start_new_session=True,
             )
-        self.boots.append(boot)
-        self.reader = threading.Thread(target=self.read_responses, args=(self.process, boot, self.pending), daemon=True)
+        self.reader = threading.Thread(target=self.read_responses, daemon=True)
         self.reader.start()
-        self.is_accepting = True
 
-    def read_responses(self, process, boot, pending):
-        for line in process.stdout:
+    def read_responses(self):
+        for line in self.process.stdout:
             if not line.endswith(b"\n"):
                 break
-            response, now = json.loads(line), time.time_ns()
+            response = json.loads(line)
             if "saved" in response:
-                self.saved_ranges.append((*response["saved"], now, len(self.boots) - 1))
-                continue
-            event = pending.popleft()
-            if event is None:
-                self.last_status = response
-            elif "token" in response:
-                event.sequence, event.hash, event.answered_at = response["sequence"], response["hash"], now
-                event.token = response["token"]
-                boot.events.append(event)
-                self.last_event = event
-            else:
-                event.error, event.answered_at = response, now
+                self.saved_ranges.append(response["saved"])
+            elif event := self.pending.popleft():
+                event.sequence, event.hash = response.get("sequence"), response.get("hash")
+                event.answered_at = time.time_ns()
 
     def write_line(self, request, event):
-        with self.lock:
-            if not self.is_accepting:
-                return None
-            self.pending.append(event)
-            try:
-                self.process.stdin.write(json.dumps(request).encode() + b"\n")
-                self.process.stdin.flush()
-            except OSError:
-                self.is_accepting = False
+        self.pending.append(event)
+        self.process.stdin.write(json.dumps(request).encode() + b"\n")
+        self.process.stdin.flush()
         return event
 
-    def send_event(self, request, cited=()):
-        if cited:
-            request = {**request, "citations": [target.token for target in cited]}
-        summary = {key: value for key, value in request.items() if key not in ("payload", "citations")}
-        event = Event(self.name, len(self.boots) - 1, summary, tuple(cited))
-        event.checksum = hash(request.get("payload", "").encode())
-        return self.write_line(request, event)
+    def send_event(self, request):
+        return self.write_line(request, Event(self.name))
 
-    def record_event(self, event_type="tick", cited=(), **fields):
+    def record_event(self, event_type="tick", **fields):
         """Sends one event and waits for the agent's response."""
-        event = self.send_event({"type": event_type, **fields}, cited)
-        assert wait_until(lambda: event.token or event.error, 20, 0.0005), f"no response from agent {self.name}"
+        event = self.send_event({"type": event_type, **fields})
+        assert wait_until(lambda: event.answered_at, 20, 0.0005), f"no response from agent {self.name}"
+        assert event.hash, f"agent {self.name} refused type={event_type}"
         return event
 
     def send_command(self, name, **fields):
         self.write_line({"command": name, **fields}, None)
 
     def is_saved(self, event):
-        return any(first <= event.sequence <= last for first, last, _, _ in self.saved_ranges)
+        return any(first <= event.sequence <= last for first, last in self.saved_ranges)
 
     def wait_for_save(self, event, timeout_seconds=30):
         assert wait_until(lambda: self.is_saved(event), timeout_seconds), f"{self.name}:{event.sequence} is not saved"
 
     def stop_process(self):
         """Closes stdin, and returns the exit status."""
-        with self.lock:
-            self.is_accepting = False
-            try:
-                self.process.stdin.close()
-            except OSError:
-                pass
-        return self.finish_boot()
+        with contextlib.suppress(OSError):
+            self.process.stdin.close()
+        exit_status = self.process.wait()
+        self.reader.join()
+        self.process = None
+        return exit_status
 
     def kill_process(self):
         if self.process is not None:
-            self.boots[-1].is_killed = True
             self.process.kill()
             self.stop_process()
-
-    def finish_boot(self):
-        process, boot = self.process, self.boots[-1]
-        boot.exit_status = process.wait()
-        self.reader.join()
-        boot.ended_at, self.process = time.time_ns(), None
-        return boot.exit_status

@@ -1,17 +1,12 @@
-"""Recording, backups, restores and witnesses."""
+"""Node restarts, backups and recording."""
 
 import http.client
-import http.server
 import shutil
 import signal
-import socket
-import subprocess
 import time
 from pathlib import Path
 
-from harness.cluster import CBB, wait_until
-
-DIRECTORY_ARCHIVE = '[archive]\ndirectory = "ARCHIVE"\n'
+from harness.cluster import wait_until
 
 
 def is_node_ready(cluster, node):
@@ -47,12 +42,6 @@ def stop_node(cluster, node):
     cluster.kill_node(node)
 
 
-def restart_nodes(cluster):
-    for node in list(cluster.process_ids):
-        stop_node(cluster, node)
-    start_nodes(cluster)
-
-
 def start_nodes(cluster):
     for node in cluster.nodes:
         if node not in cluster.process_ids:
@@ -70,25 +59,6 @@ def destroy_node(cluster, node):
 def create_backup(cluster, name="fleet.cbb-backup"):
     cluster.run_checked("backup", "--output", cluster.directory / name)
     return cluster.directory / name
-
-
-def restore_cluster(cluster, backup):
-    """Follows docs/operations.md for stopped nodes, and returns what the first `cbb restore` prints."""
-    outputs = [
-        cluster.run_checked(
-            "restore",
-            backup,
-            "--config",
-            cluster.data_directory / node / "node.toml",
-            "--node",
-            node,
-            *(["--control-state"] if node == cluster.nodes[0] else []),
-        )
-        for node in cluster.nodes
-    ]
-    start_nodes(cluster)
-    cluster.trust_root.write_text(cluster.run_checked("trust-root"))
-    return outputs[0]
 
 
 def start_robots(cluster, site, *names):
@@ -129,54 +99,5 @@ def list_missing_events(answer, events):
     return [event for event in events if (event.robot, event.hash) not in listed]
 
 
-def list_reasons(answer):
-    return sorted({(row["robot"], row["reason"]) for row in answer["incomplete"]})
-
-
 def list_findings(cluster):
     return cluster.run_json("findings")["findings"]
-
-
-def find_free_ports(count):
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    ports = [listener.getsockname()[1] for listener in sockets]
-    for listener in sockets:
-        listener.close()
-    return ports
-
-
-class Witness:
-    """A `cbb witness serve` process on loopback."""
-
-    def __init__(self, cluster):
-        self.cluster, self.directory, self.process = cluster, cluster.directory / "witness", None
-        self.address = f"127.0.0.1:{find_free_ports(1)[0]}"
-
-    def __enter__(self):
-        key = self.cluster.run_checked("witness", "init", "insurer.example/witness", "--data-dir", self.directory)
-        self.restart_process()
-        self.cluster.run_checked("log", "add-witness", key.strip(), "--url", f"http://{self.address}")
-        self.cluster.trust_root.write_text(self.cluster.run_checked("trust-root"))
-        return self
-
-    def __exit__(self, *_):
-        if self.process:
-            self.process.kill()
-            self.process.wait()
-
-    def restart_process(self):
-        """Starts the witness with the cluster's current trust root."""
-        self.__exit__()
-        command = [
-            CBB,
-            "witness",
-            "serve",
-            "--data-dir",
-            self.directory,
-            "--trust-root",
-            self.cluster.trust_root,
-            "--listen",
-            self.address,
-        ]
-        self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        time.sleep(0.5)
