@@ -1,18 +1,23 @@
 """Usage: ros2_reaction.py sensor|brake SOCKET. One node reacts to the other, and cites it."""
 
-import contextlib
+import signal
 import sys
+import threading
 from typing import Any
 
 import rclpy
 from geometry_msgs.msg import PointStamped, Twist
-from rclpy.executors import ExternalShutdownException
+from rclpy.signals import SignalHandlerOptions
 
 import cbb
 from cbb.ros2 import RecordingPublisher, TokenSubscription
 
 role, socket_path = sys.argv[1:]
-rclpy.init()
+# rclpy's own handler invalidates the context at once, which fails a callback that publishes.
+rclpy.init(signal_handler_options=SignalHandlerOptions.NO)
+stop_requested = threading.Event()
+for stop_signal in (signal.SIGINT, signal.SIGTERM):
+    signal.signal(stop_signal, lambda *_: stop_requested.set())
 node = rclpy.create_node(role)
 
 with cbb.Recorder.connect(socket_path, source=role) as recorder:
@@ -26,5 +31,5 @@ with cbb.Recorder.connect(socket_path, source=role) as recorder:
             commands.publish(Twist(), citations=citations)
 
         TokenSubscription(node, PointStamped, "/obstacle", stop_robot, 10)
-    with contextlib.suppress(KeyboardInterrupt, ExternalShutdownException):
-        rclpy.spin(node)
+    while not stop_requested.is_set():
+        rclpy.spin_once(node, timeout_sec=0.1)

@@ -57,17 +57,22 @@ def find_free_port() -> int:
 
 
 class Fleet:
-    """The robots and processes of one test, at the site `plant` of the shared cluster."""
+    """The robots and processes of one test, at the site `plant` of a cluster."""
 
     _numbers = itertools.count(1000)  # The documentation's examples use small numbers.
 
-    def __init__(self, directory: Path, trust_root: Path) -> None:
+    def __init__(self, directory: Path, cluster_directory: Path) -> None:
         self.directory = directory
-        self.trust_root = trust_root
+        self.trust_root = cluster_directory / "trust-root.json"
         self.robots: list[str] = []
         self.processes: list[subprocess.Popen[bytes]] = []
         self.start = datetime.now(UTC) - timedelta(minutes=1)
         self.end: datetime | None = None
+
+    def close(self) -> None:
+        for process in self.processes:
+            process.kill()
+            process.wait()
 
     def enroll_robot(self, role: str) -> Path:
         """Return the new robot's directory, which has the robot's name."""
@@ -115,22 +120,36 @@ class Fleet:
         return run_command("cbb", "query", *self.list_cli_options(), *options)
 
 
-@pytest.fixture(scope="session")
-def cluster_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    directory = tmp_path_factory.mktemp("cluster")
-    os.environ["CBB_CONFIG"] = str(directory / "client.toml")
+@contextlib.contextmanager
+def run_cluster(directory: Path) -> Iterator[Path]:
+    """Run a cluster with the site `plant` in `directory`, and yield the path of its client.toml."""
+    config_path = directory / "client.toml"
     try:
         run_command("cbb", "cluster", "start", "--data-dir", directory)
-        run_command("cbb", "site", "create", "plant")
-        yield directory
+        run_command("cbb", "site", "create", "plant", "--config", config_path)
+        yield config_path
     finally:
         run_command("cbb", "cluster", "stop", "--data-dir", directory)
 
 
+@pytest.fixture(scope="session")
+def cluster_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    directory = tmp_path_factory.mktemp("cluster")
+    with run_cluster(directory) as config_path:
+        os.environ["CBB_CONFIG"] = str(config_path)
+        yield directory
+
+
+@pytest.fixture
+def isolated_fleet(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Fleet]:
+    """A fleet with its own cluster, for a test that selects the whole site or changes settings."""
+    with run_cluster(tmp_path / "cluster") as config_path:
+        monkeypatch.setenv("CBB_CONFIG", str(config_path))
+        with contextlib.closing(Fleet(tmp_path, config_path.parent)) as fleet:
+            yield fleet
+
+
 @pytest.fixture
 def fleet(cluster_directory: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
-    fleet = Fleet(tmp_path_factory.mktemp("fleet"), cluster_directory / "trust-root.json")
-    yield fleet
-    for process in fleet.processes:
-        process.kill()
-        process.wait()
+    with contextlib.closing(Fleet(tmp_path_factory.mktemp("fleet"), cluster_directory)) as fleet:
+        yield fleet

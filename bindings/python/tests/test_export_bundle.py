@@ -1,7 +1,6 @@
 """`Client.export_bundle` follows the rules of `cbb export`."""
 
 import dataclasses
-from pathlib import Path
 
 import pytest
 from conftest import Fleet, find_free_port, run_command
@@ -34,20 +33,14 @@ def test_keeps_a_backup_and_an_earlier_bundle(fleet: Fleet) -> None:
     cbb.verify_bundle(bundle_path, fleet.trust_root)
 
 
-def test_raises_after_writing_a_bundle_without_a_required_cosignature(tmp_path: Path) -> None:
-    config_path, bundle_path = tmp_path / "cluster/client.toml", tmp_path / "incident.cbb"
-    try:
-        run_command("cbb", "cluster", "start", "--data-dir", config_path.parent)
-        witness_options = ["witness.example", "--data-dir", str(tmp_path / "witness")]
-        key = run_command("cbb", "witness", "init", *witness_options).strip()
-        for arguments in [
-            ["site", "create", "plant"],
-            ["log", "add-witness", key, "--url", f"http://127.0.0.1:{find_free_port()}"],
-        ]:
-            run_command("cbb", *arguments, "--config", config_path)
-        selection = cbb.Selection("plant", "2020-01-01T00:00:00Z", "2020-01-01T00:00:30Z")
-        with pytest.raises(cbb.VerificationError, match="does not verify"):
-            cbb.Client(config_path).export_bundle(selection, bundle_path)
-        assert bundle_path.read_bytes().startswith(b"cbb bundle\n")
-    finally:
-        run_command("cbb", "cluster", "stop", "--data-dir", config_path.parent)
+def test_raises_after_writing_a_bundle_without_a_required_cosignature(
+    isolated_fleet: Fleet,
+) -> None:
+    directory = isolated_fleet.directory
+    key = run_command("cbb", "witness", "init", "witness.example", "--data-dir", directory / "w")
+    url = f"http://127.0.0.1:{find_free_port()}"
+    run_command("cbb", "log", "add-witness", key.strip(), "--url", url)
+    selection = cbb.Selection("plant", "2020-01-01T00:00:00Z", "2020-01-01T00:00:30Z")
+    with pytest.raises(cbb.VerificationError, match="does not verify"):
+        cbb.Client().export_bundle(selection, directory / "incident.cbb")
+    assert (directory / "incident.cbb").read_bytes().startswith(b"cbb bundle\n")

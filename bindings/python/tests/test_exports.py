@@ -276,7 +276,7 @@ def test_mcap_wraps_a_ros2_message_whose_payload_was_omitted(fleet: Fleet) -> No
         recorder.record_schema("/map", **names, data=b"int8 data")
         recorder.record("/map", b"\0\1\0\0\7")
         with pytest.warns(RuntimeWarning, match="payload"):
-            recorder.record("/map", bytes(9 << 20))
+            recorder.record("/map", bytes(9 << 20), retained=True)
     with AnyReader([export_file(fleet, "mcap")]) as reader:
         messages: list[Any] = [
             reader.deserialize(data, c.msgtype) for c, _, data in reader.messages()

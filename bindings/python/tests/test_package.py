@@ -14,7 +14,9 @@ from conftest import REPOSITORY, Fleet, run_command, stop_process, wait_until
 import cbb
 
 
-def test_example_runs_outside_the_checkout(fleet: Fleet) -> None:
+def test_example_runs_outside_the_checkout(isolated_fleet: Fleet) -> None:
+    # The example selects its whole site, so other robots' retained events would be its context.
+    fleet = isolated_fleet
     assert "site-packages" in cbb.__file__
     forklift, cart = fleet.enroll_robot("forklift"), fleet.enroll_robot("cart")
     example = REPOSITORY / "bindings/python/examples/record_and_query.py"

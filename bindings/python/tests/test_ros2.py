@@ -87,6 +87,26 @@ def test_reaction_cites_the_message_that_caused_it(fleet: Fleet) -> None:
         assert f"MSG: {name}\n" in definition
 
 
+INTERRUPTED_EXAMPLE = """
+import runpy, signal, sys, time
+from cbb.ros2 import RecordingPublisher
+publish = RecordingPublisher.publish
+def publish_after_signal(*arguments):
+    signal.raise_signal(signal.SIGTERM)
+    time.sleep(1)  # The duration of a slow callback.
+    publish(*arguments)
+RecordingPublisher.publish = publish_after_signal
+runpy.run_path(sys.argv.pop(1))
+"""
+
+
+def test_example_exits_cleanly_at_a_signal_during_a_callback(fleet: Fleet) -> None:
+    agent, socket_path = fleet.start_agent("sensor")
+    run_command(sys.executable, "-c", INTERRUPTED_EXAMPLE, EXAMPLE, "sensor", socket_path)
+    stop_process(agent)
+    assert [event["type"] for event in fleet.list_events()] == ["/obstacle"]
+
+
 def test_equal_payload_of_another_publisher_gets_no_token(fleet: Fleet, node: Any) -> None:
     received: list[list[str]] = []
     with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
