@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use tokio::time::Instant;
 use crate::catalog::{ExtentId, get_extent_id};
 use crate::garbage::CollectedCatalogs;
 use crate::identity::monitor_identity;
-use crate::losses::follow_losses;
+use crate::losses::{follow_losses, poll_lost_objects};
 use crate::objects::Objects;
 use crate::pass::Pass;
 use crate::repair::RecentRepairs;
@@ -110,6 +111,8 @@ pub(crate) struct Context {
     pub recent_repairs: tokio::sync::Mutex<RecentRepairs>,
     /// The extents that a reported loss overlaps, and whose root has been read since their last damage.
     pub intact_extents: Mutex<BTreeSet<ExtentId>>,
+    /// Set when the index drops a destroyed extent, and cleared by [`poll_lost_objects`].
+    pub has_dropped_extent: AtomicBool,
     pub adoption_lock: tokio::sync::Mutex<()>,
     pub collected_catalogs: CollectedCatalogs,
     /// Shared from logging an expiry until its catalogue entry is written.
@@ -313,6 +316,7 @@ impl Archive {
             import_lock: Default::default(),
             recent_repairs: Default::default(),
             intact_extents: Mutex::default(),
+            has_dropped_extent: AtomicBool::new(false),
             adoption_lock: Default::default(),
             collected_catalogs: Default::default(),
             expiry_lock: Default::default(),
@@ -334,6 +338,7 @@ impl Archive {
         tasks.spawn(monitor_identity(context.clone()));
         if context.is_shared {
             tasks.spawn(follow_losses(context.clone()));
+            tasks.spawn(poll_lost_objects(context.clone()));
         }
         Ok(Self { context, tasks })
     }

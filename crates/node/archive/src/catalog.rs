@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use cbb_format::{RobotId, ShardId};
@@ -239,7 +240,7 @@ impl Context {
         let needed = extents
             .iter()
             .filter(|extent| !replaced.contains(&get_extent_id(extent)) && !self.store.is_extent_superseded(extent));
-        let lost = self.select_lost_extents(needed.collect()).await?;
+        let lost = self.select_lost_extents(needed.collect(), true).await?;
         let is_skipped =
             |extent: &mut Extent| missing.contains(&extent.object.path) || lost.contains(&get_extent_id(extent));
         for extent in extents.extract_if(.., is_skipped) {
@@ -336,6 +337,7 @@ impl Context {
                 ..ImportBatch::default()
             };
             self.store.import_extents(batch, checkpoint.advance(Some(encode(&position)))).await?;
+            self.has_dropped_extent.store(true, Ordering::Relaxed);
         }
         Ok(())
     }

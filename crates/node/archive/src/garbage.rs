@@ -89,7 +89,7 @@ impl Context {
         }
         // The index must know the branch of every listed extent before it can call one covered.
         self.import_entries(&[]).await?;
-        let (mut extents, mut replaced) = (Vec::new(), BTreeSet::new());
+        let (mut extents, mut replaced, losses) = (Vec::new(), BTreeSet::new(), self.list_losses());
         let mut remainders = BTreeMap::<_, SequenceSet>::new();
         let mut has_lost_entry = listings.iter().any(|(_, names)| EntryName::has_gap(names));
         for (shard, names) in listings {
@@ -98,8 +98,10 @@ impl Context {
                 has_lost_entry |= entry.is_err();
                 let entry = self.skip_damage(entry)?;
                 extents.extend(entry.extents.iter().map(get_extent_id));
-                let (covered, others): (Vec<_>, Vec<_>) =
-                    entry.extents.iter().partition(|extent| self.store.is_extent_superseded(extent));
+                let (mut covered, mut others) = (Vec::new(), Vec::new());
+                for extent in &entry.extents {
+                    if self.is_extent_covered(extent, &losses).await { &mut covered } else { &mut others }.push(extent);
+                }
                 let objects: BTreeSet<_> = covered.iter().map(|extent| &extent.object).collect();
                 for extent in others.iter().filter(|extent| objects.contains(&extent.object)) {
                     remainders.entry(extent.summary.stream).or_default().insert(extent.summary.range.sequences);

@@ -1,7 +1,7 @@
 //! Finds the records of one stream that holds keep.
 
 use cbb_causality::{ClockPolicy, Window, narrow_window};
-use cbb_format::{SequenceRange, SequenceSet, StreamKey, Summary};
+use cbb_format::{SequenceRange, SequenceSet, StreamKey, Summary, Timestamp};
 use cbb_storage::{StreamIndex, StreamStatus};
 
 use crate::archive::Context;
@@ -27,6 +27,16 @@ impl Context {
             let find = |index: &StreamIndex<'_>, sequences: &SequenceSet| index.find_anchors(sequences.get_ranges());
             let anchors = self.store.search_streams(vec![(stream, sequences.clone())], find).await?;
             held = HeldEntries { payloads: sequences.clone(), headers: anchors.concat().into() };
+        }
+        if let Some(time) = plan.held_until {
+            let find = move |index: &StreamIndex<'_>| index.find_proven_ranges(Timestamp::MIN, time);
+            self.store.search_stream(&stream, find).await?.iter().for_each(|it| held.payloads.insert(it.sequences));
+        }
+        // If lost entries return, their proofs run through the next record to the end of its leaf.
+        let losses = plan.losses.get(&stream.chain).cloned().unwrap_or_default();
+        for hole in losses.subtract(&status.ranges.iter().map(|range| range.sequences).collect()).get_ranges() {
+            let next = hole.last.saturating_add(1).min(SequenceRange::ALL.last);
+            held.headers.insert(SequenceRange::new(next, next));
         }
         for (window, policy) in plan.held_windows.get(&stream.robot).into_iter().flatten() {
             let blocks = self.store.locate(vec![stream], window.from, window.to).await?.concat();

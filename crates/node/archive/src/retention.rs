@@ -36,6 +36,10 @@ pub struct RetentionPlan {
     pub held_windows: BTreeMap<RobotId, Vec<(Window, ClockPolicy)>>,
     /// The entries that the answers of holds list or cite.
     pub held_sequences: BTreeMap<ChainId, SequenceSet>,
+    /// Every entry that can precede this time is held, because the lost entries of a hold can cite any of them.
+    pub held_until: Option<Timestamp>,
+    /// The entries that were reported as lost, and may return.
+    pub losses: BTreeMap<ChainId, SequenceSet>,
 }
 
 /// What retention deleted, or in a dry run would delete.

@@ -130,6 +130,7 @@ impl Context {
             for shard in &written_shards {
                 progress.damage.extend(self.mark_unused_objects(shard).await?);
             }
+            progress.damage.extend(self.describe_dropped_extents(&written_shards).await?);
         }
         for shard in &written_shards {
             let extents = self.list_shard_extents(shard).await?;

@@ -3,17 +3,29 @@
 use super::formats::copy_files;
 use super::*;
 
+const HIDDEN_OBJECT: &str = "hidden-object";
+
+/// Archives the hot records, moves the largest new object to [`HIDDEN_OBJECT`], and returns its original path.
+async fn archive_and_hide_object(cluster: &TestCluster) -> PathBuf {
+    let earlier_files = find_files(cluster, "/objects/");
+    archive_everything(cluster).await;
+    let (_, path) = find_files(cluster, "/objects/").into_iter().find(|it| !earlier_files.contains(it)).unwrap();
+    restart_nodes(cluster, |_| drop(std::fs::rename(&path, cluster.get_path(HIDDEN_OBJECT)))).await;
+    path
+}
+
+async fn wait_for_reasons(cluster: &TestCluster, selection: &str, expected: &[&str]) {
+    let has_reasons = async || (list_reasons(&run_query(cluster, selection).await) == expected).then_some(());
+    wait_until(&format!("the reasons are {expected:?}"), has_reasons).await;
+}
+
 #[tokio::test]
 async fn destroyed_object_is_recorder_loss_until_its_file_returns() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
     let earlier = Incident::record(&cluster, &[json!({"type": "start"})]).await;
     archive_everything(&cluster).await;
-    let earlier_files = find_files(&cluster, "/objects/");
     let incident = Incident::record(&cluster, &create_events("lidar")).await;
-    archive_everything(&cluster).await;
-    let (_, path) = find_files(&cluster, "/objects/").into_iter().find(|it| !earlier_files.contains(it)).unwrap();
-    let hidden_path = cluster.get_path("hidden-object");
-    restart_nodes(&cluster, |_| drop(std::fs::rename(&path, &hidden_path))).await;
+    let path = archive_and_hide_object(&cluster).await;
     assert_eq!(cluster.run("scrub").await.status, 1);
     assert!(list_finding_kinds(&cluster).await.contains(&"recorder_loss".to_owned()));
 
@@ -21,13 +33,10 @@ async fn destroyed_object_is_recorder_loss_until_its_file_returns() {
         if is_erased {
             erase_stores(&cluster).await;
         }
-        let is_lost = async || {
-            (list_reasons(&run_query(&cluster, &incident.selection).await) == ["cart recorder_loss"]).then_some(())
-        };
-        wait_until("the span is lost", is_lost).await;
+        wait_for_reasons(&cluster, &incident.selection, &["cart recorder_loss"]).await;
         assert!(run_query(&cluster, &earlier.selection).await["events"] == earlier.events);
     }
-    std::fs::rename(hidden_path, path).unwrap();
+    std::fs::rename(cluster.get_path(HIDDEN_OBJECT), path).unwrap();
     cluster.run("scrub").await.assert_success();
     let answer = run_query(&cluster, &incident.selection).await;
     assert_eq!((list_types(&answer["events"]), &answer["incomplete"]), (list_types(&incident.events), &json!([])));
@@ -55,4 +64,54 @@ async fn robot_uploads_its_copy_of_a_destroyed_object() {
     erase_stores(&cluster).await;
     assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), expected);
     assert!(!list_finding_kinds(&cluster).await.contains(&"fork".to_owned()));
+}
+
+/// Applies retention under a hold of `held_robot`, while the object with the cart's citing event is missing.
+async fn assert_hold_keeps_cause_of_lost_event(held_robot: &str) {
+    let robots = ["cart", "door", "planner"];
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &robots).await;
+    let order = record_with(&cluster, "planner", "", &[json!({"type": "order"})]).await.remove(0);
+    // The hold's margin and the records that bracket it then exclude the order.
+    for _ in 0..3 {
+        record_with(&cluster, "planner", "", &[json!({"type": "park"})]).await;
+    }
+    crate::investigation::wait_for_event_age(&cluster, "--robot planner --include-system", 6).await;
+    archive_everything(&cluster).await;
+    let (start, mut events) = (Timestamp::now(), create_events("lidar"));
+    events.push(json!({"type": "follow", "subjects": ["door"], "citations": [order["token"]]}));
+    record_with(&cluster, "cart", "", &events).await;
+    let window = close_window(&cluster, start, &["cart"]).await;
+    let selection = format!("{window} --robot {held_robot} --type follow");
+    cluster.run(&format!("hold create claim {selection}")).await.assert_success();
+    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["order*", "follow"]);
+    let path = archive_and_hide_object(&cluster).await;
+    assert_eq!(cluster.run("scrub").await.status, 1);
+    wait_for_reasons(&cluster, &format!("{window} --robot cart"), &["cart recorder_loss"]).await;
+
+    advance_clocks(&cluster, 1).await;
+    // The first block with a beacon after the window is held too.
+    record_with(&cluster, "planner", "", &[json!({"type": "park"})]).await;
+    archive_everything(&cluster).await;
+    record_with(&cluster, "planner", "", &create_events("later")).await;
+    advance_clocks(&cluster, 40).await;
+    cluster.run("retention set --other-types --max-age 30d").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await >= EVENT_COUNT);
+    std::fs::rename(cluster.get_path(HIDDEN_OBJECT), path).unwrap();
+    cluster.run("scrub").await.assert_success();
+    for _ in 0..2 {
+        assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["order*", "follow"]);
+        cluster.run("retention apply").await.assert_success();
+    }
+    let earlier = format!("--site plant --from {} --to {start} --type park", get_shifted_time(-1));
+    assert!(list_types(&run_query(&cluster, &earlier).await["events"]).len() < 3, "the hold keeps uncited events");
+}
+
+#[tokio::test]
+async fn hold_keeps_what_the_events_of_a_missing_object_cite() {
+    assert_hold_keeps_cause_of_lost_event("cart").await;
+}
+
+#[tokio::test]
+async fn hold_keeps_what_a_missing_event_about_its_robot_cites() {
+    assert_hold_keeps_cause_of_lost_event("door").await;
 }

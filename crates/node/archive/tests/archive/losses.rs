@@ -1,13 +1,19 @@
 //! A copy of records whose object is damaged beyond repair.
 
-use cbb_archive::Archive;
-use cbb_format::{SequenceRange, StoredRecord};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_archive::{Archive, RetentionPlan};
+use cbb_format::{SequenceRange, StoredRecord, Timestamp};
 use cbb_storage::testing::{TestChain, read_stream};
 use cbb_storage::{InsertOutcome, Priority, Store};
 use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::passes::{archive_records, open_node_with_objects};
+use crate::retention::{create_plan, list_runs};
 use crate::single_node::SingleShard;
 
 fn list_ranges(records: &[StoredRecord]) -> Vec<SequenceRange> {
@@ -25,7 +31,7 @@ async fn copy_replaces_a_destroyed_object_in_any_order() {
         let outcomes = store.insert(records[9..].to_vec(), Priority::Bulk).await.unwrap();
         assert_eq!((outcomes, losses.lock().len()), (vec![InsertOutcome::Duplicate], 0));
 
-        let path = objects.list(Some(&"objects".into())).try_next().await.unwrap().unwrap().location;
+        let path = find_path(&objects, "objects").await;
         match is_overwritten {
             true => drop(objects.put(&path, "overwritten".into()).await.unwrap()),
             false => objects.delete(&path).await.unwrap(),
@@ -48,6 +54,111 @@ async fn copy_replaces_a_destroyed_object_in_any_order() {
     }
 }
 
+/// A node that has given up the extent of a deleted object.
+struct NodeWithLoss {
+    store: Store,
+    archive: Archive,
+    objects: std::sync::Arc<InMemory>,
+    path: Path,
+    bytes: Bytes,
+}
+
+impl NodeWithLoss {
+    /// Archives `lost_records` and `kept_records` in two objects, deletes the first, and scrubs.
+    async fn open(lost_records: Vec<StoredRecord>, kept_records: Vec<StoredRecord>) -> Self {
+        let cluster = SingleShard { expects_damage: true, leaf_tail_length: 10, ..SingleShard::default() };
+        let (store, archive, objects) = open_node_with_objects(cluster).await;
+        archive_records(&store, &archive, lost_records).await;
+        let [path, parity_path] = [find_path(&objects, "objects").await, find_path(&objects, "parity").await];
+        archive_records(&store, &archive, kept_records).await;
+        let bytes = objects.get(&path).await.unwrap().bytes().await.unwrap();
+        for path in [&path, &parity_path] {
+            objects.delete(path).await.unwrap();
+        }
+        let node = Self { store, archive, objects, path, bytes };
+        assert_eq!(node.count_damage_reports().await, 1);
+        node
+    }
+
+    async fn count_damage_reports(&self) -> usize {
+        let damage = self.archive.scrub(|_| ()).await.unwrap().damage;
+        damage.iter().filter(|report| report.kind == cbb_storage::DamageKind::Archive).count()
+    }
+
+    async fn restore_object(&self) {
+        self.objects.put(&self.path, self.bytes.clone().into()).await.unwrap();
+    }
+}
+
+async fn find_path(objects: &InMemory, prefix: &str) -> Path {
+    objects.list(Some(&prefix.into())).try_next().await.unwrap().unwrap().location
+}
+
+/// Advances the paused clock past several polls for returned objects.
+async fn wait_for_polls() {
+    tokio::time::sleep(Duration::from_secs(60)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn scrub_reports_a_lost_extent_until_its_object_returns() {
+    let node = NodeWithLoss::open(TestChain::generate(0, 100).build_records(10), Vec::new()).await;
+    assert_eq!(node.count_damage_reports().await, 1);
+    node.restore_object().await;
+    assert_eq!(node.count_damage_reports().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn returned_object_is_served_without_a_scrub() {
+    let chain = TestChain::generate(0, 100);
+    let node = NodeWithLoss::open(chain.build_records(10), Vec::new()).await;
+    // The second loss adds no finding.
+    for _ in 0..2 {
+        wait_for_polls().await;
+        assert_eq!(list_runs(&node.store, &chain, |_| true).await, []);
+        node.restore_object().await;
+        wait_for_polls().await;
+        assert_eq!(list_runs(&node.store, &chain, |_| true).await, [(0, 99)]);
+        node.objects.delete(&node.path).await.unwrap();
+        assert_eq!(node.count_damage_reports().await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn object_that_returns_damaged_replaces_no_copy() {
+    let chain = TestChain::generate(0, 100);
+    let mut node = NodeWithLoss::open(chain.build_records(10), Vec::new()).await;
+    node.store.insert(chain.build_records(10), Priority::Bulk).await.unwrap();
+    node.bytes = [&node.bytes[..10], &[!node.bytes[10]], &node.bytes[11..]].concat().into();
+    node.restore_object().await;
+    node.count_damage_reports().await;
+    node.archive.release_copies().await.unwrap();
+    assert_eq!(list_runs(&node.store, &chain, |_| true).await, [(0, 99)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn returned_branch_of_a_fork_is_no_garbage() {
+    let chain = TestChain::generate(0, 100);
+    let branch_record = chain.fork_at(20).build_record(20, 59);
+    let node = NodeWithLoss::open(vec![branch_record.clone()], chain.build_records(10)).await;
+    node.restore_object().await;
+    let plan = RetentionPlan { type_cutoffs: [("pose".into(), Timestamp::MAX - 1)].into(), ..RetentionPlan::default() };
+    assert!(node.archive.apply_retention(plan, false, |_| ()).await.unwrap().expiry.has_deletion());
+    assert_eq!(node.count_damage_reports().await, 0);
+    let records = read_stream(&node.store, &chain.stream).await.unwrap();
+    assert!(records.iter().any(|record| record.get_summary().range == branch_record.get_summary().range));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_keeps_the_headers_that_the_proof_of_a_lost_entry_needs() {
+    let chain = TestChain::generate(0, 100);
+    let records = chain.build_records(10);
+    let node = NodeWithLoss::open(records[..3].to_vec(), records[3..].to_vec()).await;
+    let losses = [(chain.stream.chain, [SequenceRange::new(0, 29)].into_iter().collect())].into();
+    let plan = RetentionPlan { losses, ..create_plan(Timestamp::MAX - 1) };
+    node.archive.apply_retention(plan, false, |_| ()).await.unwrap();
+    assert_eq!(list_runs(&node.store, &chain, |record| !record.is_tombstone()).await, [(30, 49), (99, 99)]);
+}
+
 /// Destroys the only block of an extent and not its root, and inserts a copy of its first record.
 async fn insert_copy_of_destroyed_block() -> (Store, Archive, TestChain) {
     let cluster = SingleShard { expects_damage: true, ..SingleShard::default() };
@@ -55,7 +166,7 @@ async fn insert_copy_of_destroyed_block() -> (Store, Archive, TestChain) {
     let (store, archive, objects) = open_node_with_objects(cluster).await;
     archive_records(&store, &archive, chain.build_records(100)).await;
     for prefix in ["objects", "parity"] {
-        let path = objects.list(Some(&prefix.into())).try_next().await.unwrap().unwrap().location;
+        let path = find_path(&objects, prefix).await;
         let mut bytes = objects.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
         bytes[10] ^= 1;
         objects.put(&path, bytes.into()).await.unwrap();

@@ -19,7 +19,7 @@ use crate::single_node::{SingleShard, open_node, open_node_in};
 
 const DAY_NS: i64 = 86_400 * NANOSECONDS_PER_SECOND;
 
-fn create_plan(cutoff: Timestamp) -> RetentionPlan {
+pub fn create_plan(cutoff: Timestamp) -> RetentionPlan {
     RetentionPlan { default_cutoff: Some(cutoff), ..RetentionPlan::default() }
 }
 
@@ -47,7 +47,7 @@ fn has_payloads(record: &StoredRecord) -> bool {
 }
 
 /// Returns the first and the last sequence of each run of records that satisfy `predicate`.
-async fn list_runs(store: &Store, chain: &TestChain, predicate: fn(&StoredRecord) -> bool) -> Vec<(u64, u64)> {
+pub async fn list_runs(store: &Store, chain: &TestChain, predicate: fn(&StoredRecord) -> bool) -> Vec<(u64, u64)> {
     let records = read_stream(store, &chain.stream).await.unwrap().into_iter().filter(predicate);
     let sequences: SequenceSet = records.map(|record| record.get_summary().range.sequences).collect();
     sequences.get_ranges().iter().map(|range| (range.first, range.last)).collect()

@@ -1,15 +1,17 @@
 //! Determines what a hold keeps. It is evaluated anew for each pass, so it covers late uploads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cbb_archive::RetentionPlan;
 use cbb_causality::{ClockPolicy, Window};
 use cbb_control_state::{ControlState, HoldSelection, Robot};
-use cbb_evidence::{Answer, Circle, Selection};
+use cbb_evidence::{Answer, Circle, CitationStatus, EventCitation, Reason, Selection};
 use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
 use cbb_query::{QueryError, QueryResult};
 
+use super::losses::{iter_robot_losses, list_chain_losses};
 use crate::Node;
 
 /// A proof runs to the end of a leaf of the transparency log, a few seconds past the window.
@@ -50,6 +52,24 @@ fn list_held_entries(answer: &Answer) -> BTreeMap<ChainId, SequenceSet> {
         sequences.iter().for_each(|&sequence| add_entries(*chain, sequence, sequence));
     }
     entries.into_iter().map(|(chain, ranges)| (chain, ranges.into())).collect()
+}
+
+/// Whether the window of `answer` lacks entries that the recorder has lost, or cites such an entry.
+fn has_lost_entries(answer: &Answer, state: &ControlState) -> bool {
+    let losses = list_chain_losses(state);
+    let has_loss =
+        |name| state.robots.get_by_name(name).is_some_and(|it| iter_robot_losses(state, it.id).next().is_some());
+    // The span of a lost branch has the reason `fork`.
+    let mut spans = answer.get_summary().incomplete.iter();
+    let is_lost = |citation: EventCitation<'_>| {
+        !matches!(citation.status, CitationStatus::Resolved | CitationStatus::Expired)
+            && losses.get(&citation.token.chain).is_some_and(|set| set.contains(citation.token.sequence))
+    };
+    let window = answer.get_header().selection.window();
+    let events = answer.loaded_events().filter(|event| event.is_listed() && event.interval().overlaps(window));
+    !losses.is_empty()
+        && (spans.any(|span| matches!(span.reason, Reason::RecorderLoss | Reason::Fork) && has_loss(&span.robot))
+            || events.flat_map(|event| event.citations()).any(is_lost))
 }
 
 /// Answers a selection in slices of its window that fit in memory.
@@ -97,6 +117,16 @@ impl<'a> SlicedQuery<'a> {
         }
         Ok(None)
     }
+
+    /// Like [`Self::run_next`], but fails unless a quorum has served all that it holds.
+    async fn run_next_confirmed(&mut self) -> Result<Option<QueryResult>, String> {
+        match self.run_next().await? {
+            Some(result) if !result.get_answer().get_header().is_fork_absence_confirmed => {
+                Err("too few replicas answered".into())
+            }
+            result => Ok(result),
+        }
+    }
 }
 
 /// Returns the robots whose events the selection of `hold` can include.
@@ -111,7 +141,7 @@ pub(super) fn list_held_robots<'a>(state: &'a ControlState, hold: &HoldSelection
 /// Adds what `hold` needs to `plan`, or fails if that is not certain.
 pub(super) async fn protect_hold(
     node: &Node,
-    state: &ControlState,
+    state: &Arc<ControlState>,
     hold: &HoldSelection,
     plan: &mut RetentionPlan,
 ) -> Result<(), String> {
@@ -125,16 +155,49 @@ pub(super) async fn protect_hold(
         let policy = ClockPolicy::new(site.clock_error_bound_ns, robot.enrolled_at);
         plan.held_windows.entry(robot.id).or_default().push((window, policy));
     }
+    let mut has_loss = has_bystander_loss(node, state, hold).await?;
     let mut slices = SlicedQuery::new(node, selection);
-    while let Some(result) = slices.run_next().await? {
-        if !result.get_answer().get_header().is_fork_absence_confirmed {
-            return Err("too few replicas answered".into());
-        }
-        let list = move || list_held_entries(result.get_answer());
-        for (chain, sequences) in node.platform.run_blocking(WorkClass::Background, list).await {
+    while let Some(result) = slices.run_next_confirmed().await? {
+        let state = state.clone();
+        let inspect = move || (list_held_entries(result.get_answer()), has_lost_entries(result.get_answer(), &state));
+        let (entries, is_incomplete) = node.platform.run_blocking(WorkClass::Background, inspect).await;
+        has_loss |= is_incomplete;
+        for (chain, sequences) in entries {
             let held = plan.held_sequences.entry(chain).or_default();
             sequences.get_ranges().iter().for_each(|range| held.insert(*range));
         }
     }
+    // A replica can drop an extent before this node knows the finding.
+    node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
+    if has_loss || list_chain_losses(&node.control.get_state()) != plan.losses {
+        tracing::warn!(
+            site = site.name,
+            hold.to,
+            "a hold has lost entries, so retention keeps all that precede its end"
+        );
+        plan.held_until = plan.held_until.max(Some(window.to));
+    }
     Ok(())
+}
+
+/// Whether a robot that `hold` does not name has lost entries in its window. Their subjects can name a held robot.
+async fn has_bystander_loss(node: &Node, state: &ControlState, hold: &HoldSelection) -> Result<bool, String> {
+    let selection = convert_hold(state, hold);
+    let is_bystander = |robot: &&Arc<Robot>| {
+        !selection.accepts_robot(&robot.name)
+            && robot.was_in_site(hold.site, hold.from, hold.to)
+            && iter_robot_losses(state, robot.id).next().is_some()
+    };
+    let names = Vec::from_iter(state.robots.iter_site(hold.site).filter(is_bystander).map(|robot| robot.name.clone()));
+    for robots in names.chunks(Selection::MAX_NAMES) {
+        let (robots, types) = (robots.to_vec(), vec![cbb_format::system::ANCHOR.into()]);
+        let selection = Selection { robots, types, ..Selection::new(&selection.site, hold.from, hold.to) };
+        let mut slices = SlicedQuery::new(node, selection);
+        while let Some(result) = slices.run_next_confirmed().await? {
+            if has_lost_entries(result.get_answer(), state) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }

@@ -1,20 +1,29 @@
 //! The `recorder_loss` findings by which the replicas agree to give up a destroyed extent.
 
+use std::collections::BTreeMap;
+
 use cbb_archive::{ArchiveError, StreamSequences};
 use cbb_consensus::Control;
-use cbb_control_state::Command;
-use cbb_format::{Finding, FindingKind, StreamClass, StreamKey};
+use cbb_control_state::{Command, ControlState};
+use cbb_format::{ChainId, Finding, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
 
 use crate::Node;
+
+/// Iterates over the ranges of `robot` that were reported as lost. A copy may have filled them since.
+pub(super) fn iter_robot_losses(
+    state: &ControlState,
+    robot: RobotId,
+) -> impl Iterator<Item = (ChainId, SequenceRange)> {
+    let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
+    findings.filter(|finding| finding.kind == FindingKind::RecorderLoss).filter_map(|it| it.chain.zip(it.sequences))
+}
 
 /// As [`cbb_archive::Cluster::list_losses`].
 pub(super) fn list_losses(control: &Control) -> StreamSequences {
     let (state, mut losses) = (control.get_state(), StreamSequences::new());
     for shard in state.shards.iter_node(control.get_node_id()) {
         for robot in state.robots.iter_shard(shard.id).map(|robot| robot.id) {
-            let findings = state.findings.iter_robot_revisions(robot).map(|record| &record.finding);
-            let findings = findings.filter(|finding| finding.kind == FindingKind::RecorderLoss);
-            for (chain, sequences) in findings.filter_map(|finding| finding.chain.zip(finding.sequences)) {
+            for (chain, sequences) in iter_robot_losses(&state, robot) {
                 for class in [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed] {
                     losses.entry(StreamKey { robot, chain, class }).or_default().insert(sequences);
                 }
@@ -46,4 +55,13 @@ pub(super) async fn report_losses(node: &Node, sequences: StreamSequences) -> Re
         failure.map_or(Ok(()), |error| Err(ArchiveError::Loss(error.to_string())))?;
     }
     Ok(())
+}
+
+/// Returns the reported losses of all robots.
+pub(super) fn list_chain_losses(state: &ControlState) -> BTreeMap<ChainId, SequenceSet> {
+    let mut losses = BTreeMap::<_, SequenceSet>::new();
+    for (chain, sequences) in state.robots.iter().flat_map(|robot| iter_robot_losses(state, robot.id)) {
+        losses.entry(chain).or_default().insert(sequences);
+    }
+    losses
 }

@@ -262,6 +262,7 @@ pub(crate) async fn plan_retention(node: &Node, choice: RuleChoice) -> Result<Op
         default_cutoff: rules.default_max_age.map(compute_cutoff),
         // Their chains hold the transparency log, which later proofs need.
         exempt_robots: state.robots.iter().filter(|robot| robot.is_recorder).map(|robot| robot.id).collect(),
+        losses: losses::list_chain_losses(&state),
         ..RetentionPlan::default()
     };
     for hold in state.holds.iter().filter(|hold| hold.released_at.is_none()) {

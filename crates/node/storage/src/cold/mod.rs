@@ -207,6 +207,11 @@ impl Store {
         self.reader.cold.fetch_page(&extent.to_entry(0, Default::default())).await.map(drop)
     }
 
+    /// Like [`Store::verify_extent_root`], for every page and block.
+    pub async fn verify_stored_extent(&self, extent: &Extent) -> Result<(), ColdError> {
+        self.reader.cold.verify_extent(extent).await.map_err(|failure| failure.1)
+    }
+
     /// Verifies every page and block of `extent` in `object`, which is a candidate for its object's bytes.
     pub async fn verify_extent(&self, extent: &Extent, object: bytes::Bytes) -> Result<(), ColdError> {
         self.reader.cold.with_object(object).verify_extent(extent).await.map_err(|failure| failure.1)
