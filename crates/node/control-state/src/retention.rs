@@ -47,6 +47,15 @@ impl RetentionRules {
         self.type_max_ages.get(event_type).copied().or(self.default_max_age).unwrap_or(u64::MAX)
     }
 
+    /// Returns the receipts before which events have expired at `time`.
+    pub fn compute_cutoffs(&self, time: i64) -> ExpiryCutoffs {
+        let compute_cutoff = |seconds: u64| {
+            time.saturating_sub_unsigned(seconds.saturating_mul(cbb_format::NANOSECONDS_PER_SECOND as u64))
+        };
+        let type_cutoffs = self.type_max_ages.iter().map(|(name, age)| (name.clone(), compute_cutoff(*age)));
+        ExpiryCutoffs { type_cutoffs: type_cutoffs.collect(), default_cutoff: self.default_max_age.map(compute_cutoff) }
+    }
+
     /// Returns the rules that keep whatever these rules or `other` keep.
     pub(crate) fn merge_longest(&self, other: &Self) -> Self {
         let default_max_age = self.default_max_age.zip(other.default_max_age).map(|(left, right)| left.max(right));
@@ -175,6 +184,10 @@ impl Retention {
             RetentionCommand::ChangeRules(change) => {
                 Arc::make_mut(&mut self.rules).apply_change(&change)?;
                 self.change_count += 1;
+                // What a longer rule keeps must not become due again when a later change shortens the rule.
+                if let Some(time) = self.expiries.iter().map(|expiry| expiry.time).max() {
+                    grace.limit_cutoffs(&self.rules.compute_cutoffs(time));
+                }
             }
             RetentionCommand::RecordExpiry(expiry) => {
                 if expiry.policy_version != self.get_policy_version(holds) {

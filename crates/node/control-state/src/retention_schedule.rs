@@ -109,6 +109,10 @@ impl RetentionGrace {
         self.applied_cutoffs = self.applied_cutoffs.combine(cutoffs, i64::max).into();
     }
 
+    pub(crate) fn limit_cutoffs(&mut self, cutoffs: &ExpiryCutoffs) {
+        self.applied_cutoffs = self.applied_cutoffs.combine(cutoffs, i64::min).into();
+    }
+
     /// Keeps whatever `rules` keep for [`RULE_GRACE_NS`] from `time`, at which they have been replaced.
     pub(crate) fn start_period(&mut self, mut rules: Arc<RetentionRules>, time: i64) {
         let ends_at = time.saturating_add(RULE_GRACE_NS);

@@ -26,3 +26,40 @@ async fn node_that_missed_a_pass_deletes_the_same_payloads_and_no_others() {
     wait_until("the node has rewritten its copy", is_compacted).await;
     assert_eq!(count_types("/objects/"), 1);
 }
+
+/// Applies a rule under a hold, runs `command_lines`, and asserts that the pass after a restart keeps the incident.
+async fn assert_restart_keeps_incident(command_lines: &[&str]) {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart", "door"]).await;
+    record_with(&cluster, "door", "", &create_events("lidar")).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_success();
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
+    assert_eq!(run_job(&cluster, "retention apply", "redacted_events").await, EVENT_COUNT);
+    for command_line in command_lines {
+        cluster.run(command_line).await.assert_success();
+    }
+    let count_passes = |index| {
+        std::fs::read_to_string(cluster.nodes.get_node_log_path(index))
+            .unwrap()
+            .matches("the retention passes of other replicas")
+            .count()
+    };
+    cluster.nodes.stop().await.unwrap();
+    let pass_counts = [0, 1, 2].map(count_passes);
+    restart_nodes(&cluster, |_| ()).await;
+    let has_passed = async || (0..3).all(|index| count_passes(index) > pass_counts[index]).then_some(());
+    wait_until("each node has repeated the pass", has_passed).await;
+    assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events, "payloads were deleted");
+}
+
+#[tokio::test]
+async fn restart_applies_no_rule_in_its_grace_period_to_a_released_hold() {
+    assert_restart_keeps_incident(&["hold release claim"]).await;
+}
+
+#[tokio::test]
+async fn restart_does_not_repeat_a_pass_whose_rule_was_extended_and_shortened_again() {
+    let [extend, shorten] = ["10y", "1d"].map(|age| format!("retention set --type lidar --max-age {age}"));
+    assert_restart_keeps_incident(&[&extend, "hold release claim", &shorten]).await;
+}

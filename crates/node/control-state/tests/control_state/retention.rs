@@ -55,3 +55,28 @@ fn released_encoding_of_a_grace_period_is_read() {
     let grace: RetentionGrace = postcard::from_bytes(&bytes).unwrap();
     assert_eq!([4, 5].map(|time| grace.get_scheduled_rules(&rules(10), time)), [rules(20), rules(10)]);
 }
+
+#[test]
+fn longer_rule_lowers_the_applied_cutoff_and_a_shorter_one_does_not_raise_it() {
+    const SECOND: i64 = cbb_format::NANOSECONDS_PER_SECOND;
+    let mut state = create_state(3, 3);
+    change_rule(&mut state, &["crash", "lidar", "pose"], Some(10), 0);
+    let expiry = Expiry {
+        shard: Default::default(),
+        node: Default::default(),
+        time: 100 * SECOND,
+        policy_version: state.retention.get_policy_version(&state.holds),
+        redacted_events: 1,
+        deleted_entries: 0,
+        catalog_digest: cbb_format::Hash::ZERO,
+    };
+    let cutoffs = state.retention.rules.compute_cutoffs(expiry.time);
+    for command in [RetentionCommand::RecordExpiry(expiry), RetentionCommand::AdvanceCutoffs(cutoffs)] {
+        state.apply(Command::Retention(command)).unwrap();
+    }
+    change_rule(&mut state, &["crash"], Some(60), 200 * SECOND);
+    change_rule(&mut state, &["pose"], None, 200 * SECOND);
+    change_rule(&mut state, &["crash", "lidar", "pose"], Some(1), 300 * SECOND);
+    let expected = [("crash".into(), 40 * SECOND), ("lidar".into(), 90 * SECOND)];
+    assert_eq!(state.retention_grace.get_applied_cutoffs().type_cutoffs, expected.into());
+}

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cbb_archive::RetentionPlan;
-use cbb_control_state::ExpiryCutoffs;
+use cbb_control_state::{ControlState, ExpiryCutoffs};
 use cbb_format::NANOSECONDS_PER_SECOND;
 
 use super::{RuleChoice, is_retention_paused, plan_retention};
@@ -19,16 +19,25 @@ pub(super) fn get_cutoffs(plan: &RetentionPlan) -> ExpiryCutoffs {
     ExpiryCutoffs { type_cutoffs: plan.type_cutoffs.clone(), default_cutoff: plan.default_cutoff }
 }
 
-/// Deletes what has expired by `cutoffs`, unless the present rules or holds keep it.
+/// Returns the applied cutoffs as far as the rules permit them at `now`, and the time of the oldest pass that set one.
+pub(super) fn find_applied_pass(state: &ControlState, now: i64) -> (ExpiryCutoffs, i64) {
+    let permitted = state.retention.rules.compute_cutoffs(now);
+    let cutoffs = state.retention_grace.get_applied_cutoffs().combine(&permitted, i64::min);
+    let compute_age = |applied, permitted: i64| if applied == i64::MIN { 0 } else { permitted.saturating_sub(applied) };
+    let ages = cutoffs.combine(&permitted, compute_age);
+    let max_age = ages.type_cutoffs.into_values().chain(ages.default_cutoff).max().unwrap_or(0);
+    (cutoffs, now.saturating_sub(max_age))
+}
+
+/// Deletes what has expired by `cutoffs`, unless a present rule or a hold of that time or later keeps it.
 async fn apply_cutoffs(node: &Node, cutoffs: &ExpiryCutoffs) -> Result<(), String> {
     let own = get_cutoffs(&node.history.archive.get_stats().applied_rules);
     let select_missed = |other, own: i64| if other > own.saturating_add(MAX_LAG_NS) { other } else { i64::MIN };
     if cutoffs.combine(&own, select_missed) == ExpiryCutoffs::default() {
         return Ok(());
     }
-    let Some(plan) = plan_retention(node, RuleChoice::Latest(None)).await? else { return Ok(()) };
-    let ExpiryCutoffs { type_cutoffs, default_cutoff } = cutoffs.combine(&get_cutoffs(&plan), i64::min);
-    let (archive, plan) = (&node.history.archive, RetentionPlan { type_cutoffs, default_cutoff, ..plan });
+    let Some(plan) = plan_retention(node, RuleChoice::Applied).await? else { return Ok(()) };
+    let archive = &node.history.archive;
     archive.apply_retention(plan, false, |_| ()).await.map_err(|error| error.to_string())?;
     archive.release_copies().await.map_err(|error| error.to_string())
 }
@@ -46,7 +55,10 @@ pub(super) async fn follow_expiries(node: Weak<Node>) {
             continue;
         }
         match apply_cutoffs(&node, &cutoffs).await {
-            Ok(()) => (followed, delay) = (cutoffs, POLL_INTERVAL),
+            Ok(()) => {
+                tracing::info!("this node has caught up with the retention passes of other replicas");
+                (followed, delay) = (cutoffs, POLL_INTERVAL);
+            }
             Err(error) => {
                 tracing::warn!(error, "cannot apply the retention pass of another replica");
                 delay = (2 * delay).min(MAX_RETRY_DELAY);

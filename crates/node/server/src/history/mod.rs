@@ -233,6 +233,8 @@ pub(crate) enum RuleChoice {
     Scheduled,
     /// The latest, after an optional change.
     Latest(Option<RetentionChange>),
+    /// The latest, as far as a replica has applied them, with the holds of that pass.
+    Applied,
 }
 
 /// Returns the plan for the confirmed rules, unless there is no rule.
@@ -254,18 +256,20 @@ pub(crate) async fn plan_retention(node: &Node, choice: RuleChoice) -> Result<Op
             return Ok(None);
         }
     }
-    let compute_cutoff =
-        |seconds: u64| now.saturating_sub_unsigned(seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64));
+    let (mut cutoffs, mut pass_time) = (rules.compute_cutoffs(now), Timestamp::MAX);
+    if matches!(choice, RuleChoice::Applied) {
+        (cutoffs, pass_time) = missed_expiry::find_applied_pass(&state, now);
+    }
     let mut plan = RetentionPlan {
         policy_version: state.retention.get_policy_version(&state.holds),
-        type_cutoffs: (rules.type_max_ages.into_iter()).map(|(name, age)| (name, compute_cutoff(age))).collect(),
-        default_cutoff: rules.default_max_age.map(compute_cutoff),
+        type_cutoffs: cutoffs.type_cutoffs,
+        default_cutoff: cutoffs.default_cutoff,
         // Their chains hold the transparency log, which later proofs need.
         exempt_robots: state.robots.iter().filter(|robot| robot.is_recorder).map(|robot| robot.id).collect(),
         losses: losses::list_chain_losses(&state),
         ..RetentionPlan::default()
     };
-    for hold in state.holds.iter().filter(|hold| hold.released_at.is_none()) {
+    for hold in state.holds.iter().filter(|hold| hold.released_at.is_none_or(|time| time > pass_time)) {
         (holds::protect_hold(node, &state, &hold.selection, &mut plan).await)
             .map_err(|cause| format!("cannot determine what hold {:?} needs: {cause}", hold.name))?;
     }
