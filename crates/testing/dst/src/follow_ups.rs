@@ -142,9 +142,10 @@ impl Investigator {
         };
         let client = self.client.with_single_endpoint(question.nonce);
         let mut response: SearchResponse = client.post_json(SEARCH_PATH, &request).await?;
-        if matches!(self.defect, Some(Defect::ShortSearch)) {
-            response.events.truncate(response.events.len() / 2);
-            response.total_count = response.total_count.map(|count| count / 2);
+        match self.defect {
+            Some(Defect::ShortSearch) => response.events.truncate(response.events.len() / 2),
+            Some(Defect::ZeroCount) => response.total_count = response.total_count.map(|_| 0),
+            _ => {}
         }
         let mut truth = self.truth.lock();
         truth.count(if is_count { "counts" } else { "searches" }, 1);

@@ -51,8 +51,10 @@ pub enum Defect {
     DamagedBundle,
     /// Breaks P6: the verifier does not see a change.
     UncheckedChange,
-    /// Each search and count has half of its matches.
+    /// Each search has half of its matches.
     ShortSearch,
+    /// Each count is zero.
+    ZeroCount,
 }
 
 #[derive(Debug)]

@@ -60,9 +60,11 @@ fn finds_each_injected_defect() {
 
 #[test]
 fn finds_a_search_that_lacks_matches() {
-    let violations = run_variant(0, Variant { is_extended: true, defect: Some(Defect::ShortSearch) }).violations;
-    for cause in ["is missing", "count="] {
-        assert!(violations.iter().any(|it| it.starts_with("search:") && it.contains(cause)), "{violations:?}");
+    for (defect, cause) in [(Defect::ShortSearch, "is missing"), (Defect::ZeroCount, "count=")] {
+        // A run owes no match if its faults leave every searched robot incomplete.
+        let variant = Variant { is_extended: true, defect: Some(defect) };
+        let mut violations = (0..10).flat_map(|seed| run_variant(seed, variant).violations);
+        assert!(violations.any(|it| it.starts_with("search:") && it.contains(cause)), "no seed found {defect:?}");
     }
 }
 
