@@ -280,6 +280,30 @@ def test_restarted_bridge_declares_a_skip_since_the_previous_run(
     wait_until("the skip is declared", lambda: has_overflow(fleet, instant))
 
 
+@pytest.mark.parametrize("connection_state", ["CONNECTIONBROKEN", "OFFLINE"])
+@pytest.mark.parametrize("is_broker_restarted", [False, True], ids=["bridge", "broker"])
+def test_offline_from_an_earlier_subscription_hides_no_last_will(
+    fleet: Fleet, is_broker_restarted: bool, connection_state: str
+) -> None:
+    port = find_free_port()
+    broker = start_broker(fleet, port)
+    bridge = start_bridge(fleet, port)
+    publish_message(port, "7/connection", {"connectionState": "OFFLINE"})
+    wait_for_events(fleet, "vda5050.connection", 1)
+    process = broker if is_broker_restarted else bridge
+    stop_process(process)
+    assert isinstance(process.args, tuple)
+    fleet.start_process(*process.args)
+    wait_for_events(fleet, "vda5050.broker", 3 if is_broker_restarted else 2)
+    publish_message(port, "7/connection", {"connectionState": connection_state})
+    wait_for_events(fleet, "vda5050.connection", 2)
+    if connection_state == "CONNECTIONBROKEN":
+        publish_message(port, "healthy/state", {})
+        assert list_present_reasons(fleet) == {"overflow"}
+        publish_message(port, "7/state", {})
+    wait_until_covered(fleet, port)
+
+
 def read_packet(stream: BinaryIO) -> tuple[int, bytes]:
     """Return the type and the body of an MQTT packet of under 128 bytes."""
     header, length = stream.read(2)

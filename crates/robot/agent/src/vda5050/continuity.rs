@@ -35,6 +35,9 @@ pub(super) struct Continuity<Time = Instant> {
     state_expected_since: Option<Time>,
     /// The vehicle has announced that it sends no states.
     is_offline: bool,
+    /// It did so during the present subscription, so the bridge has missed no later `ONLINE`.
+    #[serde(skip)]
+    is_offline_confirmed: bool,
     /// The broker has published the vehicle's last will, and no state has arrived since.
     is_connection_broken: bool,
     /// The `timestamp` of a state, and when it would have arrived with the least delay seen.
@@ -51,6 +54,7 @@ impl Default for Continuity {
             headers: BTreeMap::new(),
             state_expected_since: None,
             is_offline: false,
+            is_offline_confirmed: false,
             is_connection_broken: false,
             clock_reading: None,
             delay_start: None,
@@ -68,6 +72,7 @@ impl<Time: Copy> Continuity<Time> {
             headers: headers.collect(),
             state_expected_since: self.state_expected_since.map(&convert),
             is_offline: self.is_offline,
+            is_offline_confirmed: false,
             is_connection_broken: self.is_connection_broken,
             clock_reading: None,
             delay_start: None,
@@ -106,7 +111,7 @@ impl Continuity {
 
     pub fn handle_state(&mut self, time: Instant, sink: &mut dyn EventSink) {
         self.end_silence(time, sink);
-        (self.state_expected_since, self.is_offline) = (Some(time), false);
+        (self.state_expected_since, self.is_offline, self.is_offline_confirmed) = (Some(time), false, false);
     }
 
     /// Declares the span of a state that took longer to arrive than earlier ones. A step of the vehicle's clock
@@ -134,18 +139,22 @@ impl Continuity {
         self.clock_reading = Some((timestamp, expected_arrival));
     }
 
+    pub fn end_subscription(&mut self) {
+        self.is_offline_confirmed = false;
+    }
+
     pub fn handle_connection(&mut self, connection_state: &Value, time: Instant, sink: &mut dyn EventSink) {
         // The clock of a vehicle that was switched off may have stood still.
         self.clock_reading = None;
         match connection_state.as_str() {
-            Some("ONLINE") => self.is_offline = false,
+            Some("ONLINE") => (self.is_offline, self.is_offline_confirmed) = (false, false),
             Some("OFFLINE" | "HIBERNATING") => {
                 self.end_silence(time, sink);
-                self.is_offline = true;
+                (self.is_offline, self.is_offline_confirmed) = (true, true);
             }
             // The vehicle continues its order, and its states are lost.
-            Some("CONNECTIONBROKEN" | "CONNECTION_BROKEN") if !self.is_offline => {
-                self.is_connection_broken = true;
+            Some("CONNECTIONBROKEN" | "CONNECTION_BROKEN") if !self.is_offline_confirmed => {
+                (self.is_connection_broken, self.is_offline) = (true, false);
                 sink.report_loss(0, *self.state_expected_since.get_or_insert(time));
             }
             _ => {}

@@ -164,6 +164,11 @@ impl MessageMapper {
         self.vehicles.insert(vehicle.into(), Vehicle { continuity, is_observed: true, ..Vehicle::default() });
     }
 
+    /// Notes that the bridge misses all messages until its next subscription.
+    pub(super) fn end_subscription(&mut self) {
+        self.vehicles.values_mut().for_each(|vehicle| vehicle.continuity.end_subscription());
+    }
+
     /// Whether a state has arrived. Until then, nothing shows that the broker lets the bridge read any.
     pub fn has_heard_state(&self) -> bool {
         self.has_heard_state

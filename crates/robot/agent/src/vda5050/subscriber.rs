@@ -180,6 +180,7 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
                     tokio::time::sleep(RECONNECT_DELAY).await;
                     continue;
                 }
+                state.mapper.end_subscription();
                 sink.report_loss(0, sink.probe.confirmed_time);
                 json!({"connected": false, "cause": error.to_string()})
             }
