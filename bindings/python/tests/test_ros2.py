@@ -32,8 +32,9 @@ from std_msgs.msg import String
 import cbb
 from cbb.ros2 import RecordingPublisher, TokenSubscription, TopicRecorder
 from cbb.ros2.continuity import ContinuityChecker
+from cbb.ros2.publishers import list_publishers
 from cbb.ros2.retained_entries import RETRY_INTERVAL_SECONDS
-from cbb.ros2.topic_reader import SUBSCRIPTION_DEPTH
+from cbb.ros2.topic_reader import SUBSCRIPTION_DEPTH, TopicReader
 
 EXAMPLE = REPOSITORY / "bindings/python/examples/ros2_reaction.py"
 LATCHED = QoSProfile(depth=1, durability=DurabilityPolicy.TRANSIENT_LOCAL)
@@ -596,15 +597,42 @@ def test_accepted_latched_message_is_recorded_once(
     assert proxy.record.call_count == 1
 
 
-def test_publisher_that_ends_between_two_polls_is_declared(fleet: Fleet, node: Any) -> None:
+@pytest.mark.parametrize("qos", [10, BEST_EFFORT], ids=["compatible", "incompatible"])
+def test_publisher_that_ends_between_two_polls_is_declared(
+    fleet: Fleet, node: Any, qos: Any
+) -> None:
     node.create_subscription(String, "/stop", lambda _: None, 10)
     with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
         proxy = mock.Mock(wraps=recorder)
         TopicRecorder(node, proxy, ["/stop"])
         spin_until(node, "it is subscribed", lambda: node.count_subscribers("/stop") == 2)
         proxy.reset_mock()
-        node.destroy_publisher(node.create_publisher(String, "/stop", 10))
+        node.destroy_publisher(node.create_publisher(String, "/stop", qos))
         spin_until(node, "it is declared", lambda: proxy.report_dropped_events.call_count)
+
+
+def test_listed_publishers_of_each_offer_cause_no_loss(node: Any) -> None:
+    recorder = mock.Mock()
+    reader = TopicReader(
+        node,
+        recorder,
+        mock.Mock(),
+        "/stop",
+        "std_msgs/msg/String",
+        has_pose=False,
+        start_time=time.monotonic(),
+        handle_messages=mock.Mock(),
+    )
+    # A silent publisher's start is declared for another reason.
+    with mock.patch.object(ContinuityChecker, "update_publishers"):
+        for qos in [LATCHED, 10, BEST_EFFORT, BEST_EFFORT, 10]:
+            node.create_publisher(String, "/stop", qos)
+            reader.update_publishers(list_publishers(node, "/stop"))
+            reader.update_subscriptions(node.get_publishers_info_by_topic("/stop"))
+            for _ in range(20):
+                rclpy.spin_once(node, timeout_sec=0)
+        reader.close()
+    recorder.report_dropped_events.assert_not_called()
 
 
 @pytest.mark.parametrize(("qos", "expected"), [(QoSProfile(depth=1), 97), (BEST_EFFORT, -3)])

@@ -13,7 +13,7 @@ from rclpy.qos import DurabilityPolicy, QoSProfile, ReliabilityPolicy
 from rclpy.serialization import deserialize_message
 
 from cbb import CbbError, Receipt, Recorder
-from cbb.ros2.continuity import DISCOVERY_SECONDS, MAX_PUBLISHER_COUNT, ContinuityChecker
+from cbb.ros2.continuity import MAX_PUBLISHER_COUNT, ContinuityChecker
 from cbb.ros2.executor_support import take_messages
 from cbb.ros2.latched_sources import LatchedSources
 from cbb.ros2.poses import extract_pose
@@ -27,6 +27,7 @@ from cbb.ros2.publishers import (
 )
 from cbb.ros2.retained_entries import RetainedEntries
 from cbb.ros2.schemas import load_message_class
+from cbb.ros2.unlisted_publishers import UnlistedPublishers
 
 # Above 5,000 samples Fast DDS discards the newest, which leaves no gap in the sequence numbers.
 SUBSCRIPTION_DEPTH = 4000
@@ -85,6 +86,7 @@ class TopicReader:
             node.get_logger().error(f"pose_topic={topic} has type={type_name}, without a pose")
         self._publishers: Mapping[bytes, Any] = {}
         self._subscriptions: dict[Offer, Any] = {}
+        self._unlisted_publishers: dict[Offer, UnlistedPublishers] = {}
         self._executor_samples: list[_Sample] = []
         self._deliveries: dict[Hashable, _Delivery] = {}
         self._continuity = ContinuityChecker(self._report_loss, start_time)
@@ -97,6 +99,8 @@ class TopicReader:
         self._publishers = publishers
         self._continuity.update_publishers(publishers)
         self._latched_sources.update_publishers(publishers)
+        for unlisted_publishers in self._unlisted_publishers.values():
+            unlisted_publishers.update_publishers(publishers.keys())
 
     def update_subscriptions(self, endpoints: Iterable[Any]) -> None:
         """Subscribe with the quality of service of each of `endpoints`."""
@@ -107,30 +111,41 @@ class TopicReader:
         if offers and not self._continuity.has_new_publisher():
             for offer in self._subscriptions.keys() - offers:
                 self._handle_messages()
-                self._node.destroy_subscription(self._subscriptions.pop(offer))
+                self._destroy_subscription(offer)
 
     def close(self) -> None:
         """Record the messages that are still queued, and unsubscribe."""
         self._handle_messages()
         self._latched_sources.update_publishers(self._publishers, can_wait=False)
         self._continuity.close()
-        while self._subscriptions:
-            self._node.destroy_subscription(self._subscriptions.popitem()[1])
+        for offer in list(self._subscriptions):
+            self._destroy_subscription(offer)
+
+    def _destroy_subscription(self, offer: Offer) -> None:
+        self._unlisted_publishers.pop(offer).declare_events()
+        self._node.destroy_subscription(self._subscriptions.pop(offer))
 
     def _create_subscription(self, offer: Offer) -> Any:
         def handle_sample(payload: bytes, info: Mapping[str, Any]) -> None:
             self._executor_samples.append(_Sample(offer, payload, info))
             self._handle_messages()
 
+        def handle_publisher_event(status: Any) -> None:
+            self._handle_messages()
+            unlisted_publishers.add_events(status.total_count_change)
+            self.update_publishers(list_publishers(self._node, self._topic))
+
+        unlisted_publishers = UnlistedPublishers(self._report_loss)
+        self._unlisted_publishers[offer] = unlisted_publishers
         qos = QoSProfile(depth=SUBSCRIPTION_DEPTH)
         if not offer.is_reliable:
             qos.reliability = ReliabilityPolicy.BEST_EFFORT
         if offer.is_latched:
             qos.durability = DurabilityPolicy.TRANSIENT_LOCAL
-        # Each subscription is incompatible with the weaker publishers, which needs no warning.
         callbacks = SubscriptionEventCallbacks(
             message_lost=self._handle_lost_messages,
-            matched=self._handle_matches,
+            matched=handle_publisher_event,
+            incompatible_qos=handle_publisher_event,
             use_default_callbacks=False,
         )
         return self._node.create_subscription(
@@ -243,15 +258,6 @@ class TopicReader:
         except RuntimeError as error:
             self._report_loss(1, message.time, f"cannot decode a message: {error}")
             return None
-
-    def _handle_matches(self, status: Any) -> None:
-        """Notice a publisher that exists only between two polls of the graph."""
-        self._handle_messages()
-        self.update_publishers(list_publishers(self._node, self._topic))
-        has_ended_publisher = status.current_count_change < status.total_count_change
-        if status.total_count_change and has_ended_publisher:
-            start_time = time.monotonic() - DISCOVERY_SECONDS
-            self._report_loss(0, start_time, "a publisher started and ended unobserved")
 
     def _handle_lost_messages(self, status: Any) -> None:
         if status.total_count_change:
