@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cbb_format::limits::MAX_LEAF_SPAN_NS;
 use cbb_format::{
     SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags, Timestamp, widen_to_salt_runs,
 };
@@ -67,6 +68,10 @@ pub(crate) struct Page {
     pub proof_sequences: SequenceSet,
     pub counts: ExpiryCounts,
     pub is_last: bool,
+}
+
+fn widen_by_leaf(sequences: SequenceRange) -> SequenceRange {
+    SequenceRange::new(sequences.first.saturating_sub(MAX_LEAF_ENTRIES), sequences.last + MAX_LEAF_ENTRIES)
 }
 
 impl Context {
@@ -206,8 +211,7 @@ impl Context {
     /// stays. A proof of that entry runs through their headers to the end of the leaf.
     async fn list_proof_sequences(&self, unit: &Unit, plan: &StreamPlan) -> Result<SequenceSet, ArchiveError> {
         let Unit { stream, sequences, .. } = *unit;
-        let nearby =
-            SequenceRange::new(sequences.first.saturating_sub(MAX_LEAF_ENTRIES), sequences.last + MAX_LEAF_ENTRIES);
+        let nearby = widen_by_leaf(sequences);
         let held = [&plan.held.payloads, &plan.held.headers].into_iter().flat_map(SequenceSet::get_ranges);
         let held_ends = held.map(|range| range.last);
         // An entry that arrived after its successors expires after them.
@@ -234,7 +238,14 @@ impl Context {
         let stream = record.stream;
         for _ in 0..MAX_OVERLAPPING_RECORDS {
             let leaves = self.cluster.list_leaf_sequences(stream, record.range.sequences, record.received_at).await;
-            let leaves = leaves.map_err(ArchiveError::Retention)?;
+            let leaves = match leaves {
+                Ok(leaves) => leaves,
+                // The log's trees are in the archive too, and a destroyed one must not stop retention for ever.
+                Err(error) => {
+                    tracing::warn!(error, "cannot read a leaf, so retention keeps every header that it can have");
+                    self.find_possible_leaves(&record).await?
+                }
+            };
             leaves.get_ranges().iter().for_each(|range| needed.insert(*range));
             let Some(end) = leaves.get_ranges().last().map(|range| range.last) else { break };
             let mut records = self.store.read_summaries(&stream, SequenceRange::new(end, end)).await?;
@@ -243,6 +254,17 @@ impl Context {
             record = longest;
         }
         Ok(())
+    }
+
+    /// Returns the blocks that can share a leaf with `record`, by their clocks.
+    async fn find_possible_leaves(&self, record: &Summary) -> Result<SequenceSet, ArchiveError> {
+        let start = (record.first.boot, record.first.monotonic_time.saturating_sub(MAX_LEAF_SPAN_NS));
+        let end = (record.last.boot, record.last.monotonic_time.saturating_add(MAX_LEAF_SPAN_NS));
+        let is_near = move |it: &Summary| {
+            (it.first.boot, it.first.monotonic_time) <= end && start <= (it.last.boot, it.last.monotonic_time)
+        };
+        let blocks = self.store.find_blocks(&record.stream, widen_by_leaf(record.range.sequences), is_near).await?;
+        Ok(blocks.iter().chain([record]).map(|block| block.range.sequences).collect())
     }
 
     /// Returns the tombstone of a whole extent, with the first and the last anchor from its index.

@@ -33,7 +33,8 @@ pub(crate) struct Fetched {
     pub(crate) has_expired_payloads: bool,
     /// The ranges that no replica served, or whose key the registry lacks.
     pub(crate) unreadable: Vec<DefectRecord>,
-    /// Whether a quorum answered the index lookup, and the registry has every chain that it holds.
+    /// Whether a quorum answered the index lookup, the registry has every chain that it holds, and each declaration
+    /// of a loss in the window was read.
     pub(crate) is_confirmed: bool,
     /// The records that are saved as sealed, but arrived after their key's revocation.
     pub(crate) revoked: Vec<DefectRecord>,
@@ -141,6 +142,7 @@ impl Fetcher {
         merge_adjacent_defects(&mut unreadable);
         let is_available =
             plan.is_available && is_confirmed && unreadable.is_empty() && !plan.omissions.has_unreadable();
+        is_confirmed &= !plan.lacks_loss_declaration && (!plan.has_loss_declaration || unreadable.is_empty());
         let segments = segments.into_values().collect();
         Ok(Fetched {
             segments,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cbb_causality::{ClockPolicy, OverlapCache, PresencePlanner, Window, estimate_summary_times, list_undated_entries};
 use cbb_evidence::SkippedEntries;
 use cbb_format::{
-    NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, Summary, SummaryFlags, TimeInterval,
+    NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags, TimeInterval,
 };
 use cbb_storage::{BlockSummary, SearchInterrupt, StoreError, StreamIndex, StreamStatus};
 use futures::{StreamExt, TryStreamExt};
@@ -121,6 +121,10 @@ impl Service {
                         self.add_fork(&subject.status, search).await?;
                     }
                     exclude_unreadable(search, &unreadable);
+                    search.lacks_loss_declaration |= matches!(subject.robot.need, Need::Window { .. })
+                        && unreadable
+                            .iter()
+                            .any(|it| cbb_format::loss::is_declared(it) && it.received_at >= scope.window.from);
                     entry_count += search.needed.get_count() - search.skippable.sequences.get_count();
                 }
                 reply[subject.robot_index].push(lookup);
@@ -160,10 +164,22 @@ impl Service {
             let span = SequenceRange::new(first.first, last.last);
             if span.get_count() - search.needed.get_count() <= MAX_FORK_LINK_ENTRIES {
                 let held = status.ranges.iter().filter_map(|range| range.sequences.intersect(&span));
-                held.for_each(|range| search.needed.insert(range));
+                for &link in SequenceSet::from_iter(held).subtract(&search.needed).get_ranges() {
+                    if !search.is_fork_unreadable && self.can_read_entries(&status.key, link).await? {
+                        search.needed.insert(link);
+                    }
+                }
             }
         }
         Ok(())
+    }
+
+    /// Whether `sequences` have no tombstone and a readable index. Otherwise they link nothing, and their defect
+    /// would become a reason of the window.
+    async fn can_read_entries(&self, stream: &StreamKey, sequences: SequenceRange) -> Result<bool, ServiceError> {
+        let blocks = self.store.find_blocks(stream, sequences, |_| true).await.map_err(ServiceError::from);
+        Ok(skip_unreadable(blocks)?
+            .is_some_and(|it| it.iter().all(|block| !block.flags.intersects(SummaryFlags::EXPIRED))))
     }
 
     /// Returns about how many entries lie between the proven bounds of `window`, in constant time.
@@ -326,6 +342,16 @@ fn look_up_window(
         }
         _ => Vec::new(),
     };
+    let mut lacks_loss_declaration = false;
+    // A window that overlaps the lost entries has their own reason.
+    if let Some(last) = run.last().filter(|_| narrowed.is_regular && status.key.class == StreamClass::Sealed)
+        && matches!(subject.need, Need::Window { .. })
+    {
+        for range in &subject.lost_declarations {
+            lacks_loss_declaration |=
+                range.can_declare_loss(index, status, last.range.sequences.last, scope.window.to)?;
+        }
+    }
     let has_branches = index.has_branches()?;
     let needs_window = matches!(subject.need, Need::Window { .. } | Need::OutOfService);
     let mut regions = scope.get_area().list_regions();
@@ -336,6 +362,7 @@ fn look_up_window(
     let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
         && status.key.class == StreamClass::Sealed
         && losses.is_empty()
+        && !lacks_loss_declaration
         && zone_change.as_ref().is_none_or(|change| change.is_after_move)
         && !has_branches;
     let placement = Window { from: subject.moved_at, to: subject.left_at };
@@ -421,6 +448,7 @@ fn look_up_window(
         tombstones,
         payload_bytes,
         has_loss,
+        lacks_loss_declaration,
         has_subjects: summaries[narrowed.overlapping.clone()].iter().any(|summary| !summary.subjects.is_empty()),
         needed,
         spans_window: search.spans_window && undated.is_empty(),

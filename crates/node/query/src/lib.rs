@@ -37,6 +37,7 @@ mod holders;
 mod index_lookup;
 mod irregularities;
 mod loader;
+mod lost_ranges;
 mod messages;
 mod options;
 mod parts;

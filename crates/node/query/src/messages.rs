@@ -13,6 +13,7 @@ use cbb_protocol::{Rpc, TrafficClass};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::lost_ranges::LostRange;
 use crate::presence_proof::PresenceProof;
 use crate::revocation::Revocations;
 
@@ -132,6 +133,8 @@ pub(crate) struct RobotNeed {
     pub(crate) revocations: Revocations,
     /// The replica that attaches records. Every other one leaves a window to it, unless it expects to hold more of that.
     pub(crate) lookup_node: Option<NodeId>,
+    /// Those of its lost ranges that declare a loss of their own.
+    pub(crate) lost_declarations: Vec<LostRange>,
 }
 
 /// Asks what a replica holds of some robots, and which of it a query needs.
@@ -174,6 +177,8 @@ pub(crate) struct StreamSearch {
     pub(crate) last_overflow: Option<u64>,
     /// The archived ranges that the search needed and could not read, and whether each has retained entries.
     pub(crate) unreadable: Vec<(SequenceRange, bool)>,
+    /// Whether entries that can declare a loss in the window are unreadable or lost.
+    pub(crate) lacks_loss_declaration: bool,
     /// Whether the stream has a fork whose records could not be read.
     pub(crate) is_fork_unreadable: bool,
     /// The entries of `needed` that each stand for a tombstone, which another replica need not have yet.

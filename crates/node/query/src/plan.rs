@@ -8,6 +8,7 @@ use cbb_evidence::{DefectRecord, FindingRecord, Reason, RobotEvidence, SkippedEn
 use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary};
 
 use crate::context_budget::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
+use crate::lost_ranges::{iter_lost_ranges, remove_returned_entries};
 use crate::presence_proof::PresenceProof;
 use crate::reconcile::Portion;
 use crate::views::StreamViews;
@@ -23,6 +24,10 @@ pub(crate) struct RobotPlan {
     pub(crate) is_available: bool,
     /// Whether the window and any later declaration of a loss are known although it is not `is_available`.
     pub(crate) is_window_confirmed: bool,
+    /// Whether `portions` include records that can declare a loss in the window.
+    pub(crate) has_loss_declaration: bool,
+    /// Whether no replica found all of those records.
+    pub(crate) lacks_loss_declaration: bool,
     pub(crate) payload_bytes: u64,
     pub(crate) has_subjects: bool,
     /// For each stream, the entries that all holders of its portions have, if they are on one branch.
@@ -45,6 +50,8 @@ pub(crate) struct Omissions {
     discontinuities: BTreeMap<ChainId, (u64, u64)>,
     /// The entries that the archive did not serve, and whether each range has retained ones.
     unreadable: Vec<(DefectRecord, bool)>,
+    /// What the replicas hold of each chain with a `recorder_loss` finding.
+    held: BTreeMap<ChainId, SequenceSet>,
 }
 
 impl Omissions {
@@ -52,6 +59,7 @@ impl Omissions {
         self.undated.is_empty()
             && self.last_retained.is_empty()
             && self.discontinuities.is_empty()
+            && self.held.is_empty()
             && !self.has_unreadable()
     }
 
@@ -83,6 +91,9 @@ impl Omissions {
 
     /// States the omissions in `evidence`, so that every answer and bundle has them.
     pub(crate) fn add_to_evidence(&self, evidence: &mut RobotEvidence) {
+        for (&chain, held) in &self.held {
+            remove_returned_entries(&mut evidence.record.defects, chain, held);
+        }
         evidence.record.defects.extend(&self.undated);
         evidence.record.defects.extend(self.unreadable.iter().map(|(defect, _)| defect));
         let mut add_finding = |kind, chain, first, last, detail| {
@@ -141,6 +152,8 @@ impl RobotPlan {
             presence: None,
             is_available,
             is_window_confirmed: false,
+            has_loss_declaration: false,
+            lacks_loss_declaration: false,
             payload_bytes: 0,
             has_subjects: false,
             common_sequences: Vec::new(),
@@ -170,6 +183,9 @@ impl RobotPlan {
             let skippable = views.choose_skippable().filter(|_| stream.class == StreamClass::Sealed && has_one_class);
             plan.skipped.extend(skippable.map(|skipped| (stream.chain, skipped)));
             plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
+            plan.has_loss_declaration |= views.iter_searches().any(|search| search.has_loss);
+            plan.lacks_loss_declaration |=
+                views.iter_searches().map(|it| it.lacks_loss_declaration).min() == Some(true);
             plan.spans_window |= views.spans_window();
             plan.omissions.add_lookup(*stream, views);
             plan.has_subjects |= views.iter_searches().any(|search| search.has_subjects);
@@ -184,6 +200,23 @@ impl RobotPlan {
         plan
     }
 
+    /// Notes which of the robot's lost entries `streams` have again. In a fork, they may be of another branch.
+    pub(crate) fn with_returned_entries(
+        mut self,
+        state: &ControlState,
+        streams: &[(StreamKey, &mut StreamViews)],
+    ) -> Self {
+        for (StreamKey { robot, chain, .. }, views) in streams.iter().filter(|it| it.0.class == StreamClass::Sealed) {
+            let mut findings = state.findings.iter_robot(*robot).map(|record| &record.finding);
+            if iter_lost_ranges(state, *robot).any(|range| range.chain == *chain)
+                && !findings.any(|finding| (finding.kind, finding.chain) == (FindingKind::Fork, Some(*chain)))
+            {
+                self.omissions.held.insert(*chain, views.list_held_sequences());
+            }
+        }
+        self
+    }
+
     /// Adds the entries of a later plan for the same robot.
     pub(crate) fn extend(&mut self, later: Self) {
         self.portions.extend(later.portions);
@@ -191,7 +224,10 @@ impl RobotPlan {
         self.omissions.last_retained.extend(later.omissions.last_retained);
         self.omissions.discontinuities.extend(later.omissions.discontinuities);
         self.omissions.unreadable.extend(later.omissions.unreadable);
+        self.omissions.held.extend(later.omissions.held);
         self.is_available &= later.is_available;
+        self.has_loss_declaration |= later.has_loss_declaration;
+        self.lacks_loss_declaration |= later.lacks_loss_declaration;
         self.payload_bytes += later.payload_bytes;
     }
 

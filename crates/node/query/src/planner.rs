@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_control_state::{QUORUM_SIZE, ReplicaSet, Robot, Shard};
+use cbb_control_state::{ControlState, QUORUM_SIZE, ReplicaSet, Robot, Shard};
 use cbb_evidence::{Interval, RobotRecord, SiteScope};
 use cbb_format::{NodeId, StoredRecord, StreamKey};
 use futures::StreamExt;
@@ -14,6 +14,7 @@ use futures::future::{join_all, try_join_all};
 use crate::QueryError;
 use crate::fetch::Fetcher;
 use crate::hedge::spawn_task;
+use crate::lost_ranges::iter_lost_ranges;
 use crate::messages::{ContainsEntries, IndexLookup, Need, RobotNeed, Scope, ShardResponse};
 use crate::plan::{RobotPlan, skip_records};
 use crate::presence_proof::PresenceProof;
@@ -27,7 +28,7 @@ const MAX_CONCURRENT_REPAIRS: usize = 32;
 
 type Streams = BTreeMap<StreamKey, StreamViews>;
 
-fn create_lookup(scope: &Scope, needs: &[(Arc<Robot>, Need)]) -> IndexLookup {
+fn create_lookup(state: &ControlState, scope: &Scope, needs: &[(Arc<Robot>, Need)]) -> IndexLookup {
     let describe = |(robot, need): &(Arc<Robot>, Need)| {
         let mut moves = robot.site_history.iter().skip(1).map(|site_interval| site_interval.since);
         RobotNeed {
@@ -40,6 +41,7 @@ fn create_lookup(scope: &Scope, needs: &[(Arc<Robot>, Need)]) -> IndexLookup {
             need: need.clone(),
             revocations: Revocations::new(robot),
             lookup_node: None,
+            lost_declarations: iter_lost_ranges(state, robot.id).filter(|it| it.max_declared_age_ns > 0).collect(),
         }
     };
     let needs_maps = needs.iter().any(|(_, need)| matches!(need, Need::Window { .. }));
@@ -127,13 +129,15 @@ impl Planner {
                 if presence.as_ref().is_some_and(|proof| !proof.iter_seals().all(is_registered)) {
                     needs.push((robot, Need::Window { accepts_seals: false }));
                 } else if presence.is_some() {
-                    plans.push(RobotPlan { presence, ..RobotPlan::new(robot, is_quorum) });
+                    let plan = RobotPlan { presence, ..RobotPlan::new(robot, is_quorum) };
+                    plans.push(plan.with_returned_entries(&self.shards.state, &streams));
                 } else if !streams.iter().all(|(_, views)| views.is_searched()) {
                     needs.push((robot, need));
                 } else if !streams.iter().all(|(_, views)| has_entries(views)) {
                     needs.push((robot, Need::Window { accepts_seals: false }));
                 } else {
-                    plans.push(RobotPlan::from_views(robot, is_quorum, &streams, &replica_sets));
+                    let plan = RobotPlan::from_views(robot, is_quorum, &streams, &replica_sets);
+                    plans.push(plan.with_returned_entries(&self.shards.state, &streams));
                 }
             }
             is_divided = false;
@@ -153,7 +157,7 @@ impl Planner {
         needs: &[(Arc<Robot>, Need)],
         is_divided: bool,
     ) -> Result<(Streams, bool), QueryError> {
-        let (mut lookup, mut nodes) = (create_lookup(scope, needs), shard.replicas);
+        let (mut lookup, mut nodes) = (create_lookup(&self.shards.state, scope, needs), shard.replicas);
         self.shards.cluster.sort_by_preference(&mut nodes);
         let divided = lookup
             .robots
@@ -163,7 +167,11 @@ impl Planner {
 
         // What only one replica of the quorum holds is usually on the third too, and then needs no saving.
         let relevant = needs.iter().filter(|(_, need)| !matches!(need, Need::Bystander));
-        let ranges = create_lookup(scope, &Vec::from_iter(relevant.map(|(robot, _)| (robot.clone(), Need::Ranges))));
+        let ranges = create_lookup(
+            &self.shards.state,
+            scope,
+            &Vec::from_iter(relevant.map(|(robot, _)| (robot.clone(), Need::Ranges))),
+        );
         let (spare_node, request) = (nodes[QUORUM_SIZE], self.shards.address_shard(shard, ranges));
         let spare_reply = (self.shards.cluster.control.is_node_live(spare_node) && !request.read.robots.is_empty())
             .then(|| {

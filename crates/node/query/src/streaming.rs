@@ -67,6 +67,7 @@ impl Loader<'_> {
     fn create_request(&self, plan: &RobotPlan, criteria: &StreamCriteria) -> Option<PlanStream> {
         let (selection, robot, stream) = (&self.header.selection, &plan.robot, plan.portions.first()?.0);
         let is_regular = plan.is_available
+            && !plan.lacks_loss_declaration
             && stream.class == StreamClass::Sealed
             && plan.portions.iter().all(|(other, _)| *other == stream)
             && selection.accepts_robot(&robot.name)

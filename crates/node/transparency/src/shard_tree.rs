@@ -3,16 +3,13 @@
 use std::sync::OnceLock;
 
 use bytes::Bytes;
+use cbb_format::limits::MAX_LEAF_SPAN_NS;
 use cbb_format::{ChainId, NameHash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Summary, SummaryFlags};
 use cbb_merkle::merkle::MerkleTree;
 use cbb_merkle::{Hash, RangeLeaf, ShardRoot};
 use serde::{Deserialize, Serialize};
 
 use crate::records::RecordBody;
-
-/// The longest stretch of a chain that several segments merge into one leaf. A bundle extends to
-/// the end of a leaf, so this bounds its excess.
-const MAX_LEAF_SPAN_NS: u64 = 2_500_000_000;
 
 /// A [`RangeLeaf`] without the fields that its stream implies.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,7 +58,8 @@ pub struct Finding {
     pub other_robot: Option<RobotId>,
     /// True only if `evidence` holds the robot's own valid signatures over the defect.
     pub blames_robot: bool,
-    /// Distinguishes defects that agree in all fields above, such as two unknown keys.
+    /// Distinguishes defects that agree in all fields above, such as two unknown keys. In a `RecorderLoss` with
+    /// `sequences`, it is their [`crate::loss::get_max_declared_age_ns`], or 0 if that is unknown.
     pub discriminator: u64,
     /// The cause, in one sentence.
     pub detail: String,

@@ -25,3 +25,6 @@ pub const MAX_SEQUENCE: u64 = (1 << 62) - 1;
 /// A robot merges every cited `hlc` below this, the year 2200. The range above it exceeds
 /// [`MAX_SEQUENCE`], so no token can make an `hlc` overflow.
 pub const HLC_MERGE_LIMIT: u64 = 7_258_118_400_000_000_000;
+/// The longest stretch of a chain that several segments merge into one leaf of the log. A bundle extends to
+/// the end of a leaf, so this bounds its excess.
+pub const MAX_LEAF_SPAN_NS: u64 = 2_500_000_000;

@@ -35,6 +35,11 @@ pub fn is_declared(summary: &Summary) -> bool {
     TYPES.iter().any(|(_, hash, _)| summary.types.contains(hash))
 }
 
+/// Returns the highest bound that such an entry of `summary` can state, or 0 if it has none.
+pub fn get_max_declared_age_ns(summary: &Summary) -> u64 {
+    TYPES.iter().rfind(|(_, hash, _)| summary.types.contains(hash)).map_or(0, |(.., bound_ns)| *bound_ns)
+}
+
 /// Returns the hash of each type, and the bound in nanoseconds that it states.
 pub fn iter_types() -> impl Iterator<Item = (NameHash, u64)> {
     TYPES.iter().map(|&(_, hash, bound_ns)| (hash, bound_ns))

@@ -14,6 +14,13 @@ async fn archive_and_hide_object(cluster: &TestCluster) -> PathBuf {
     path
 }
 
+async fn remove_objects(cluster: &TestCluster) {
+    let remove_files = |_: &Path| {
+        find_files(cluster, "/objects/").iter().for_each(|(_, path)| std::fs::remove_file(path).unwrap());
+    };
+    restart_nodes(cluster, remove_files).await;
+}
+
 async fn wait_for_reasons(cluster: &TestCluster, selection: &str, expected: &[&str]) {
     let has_reasons = async || (list_reasons(&run_query(cluster, selection).await) == expected).then_some(());
     wait_until(&format!("the reasons are {expected:?}"), has_reasons).await;
@@ -50,10 +57,7 @@ async fn robot_uploads_its_copy_of_a_destroyed_object() {
     copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
     cluster.run("robot salvage image").await.assert_success();
     archive_everything(&cluster).await;
-    let remove_objects = |_: &Path| {
-        find_files(&cluster, "/objects/").iter().for_each(|(_, path)| std::fs::remove_file(path).unwrap());
-    };
-    restart_nodes(&cluster, remove_objects).await;
+    remove_objects(&cluster).await;
 
     record_with(&cluster, "cart", "--offline", &create_events("new")).await;
     let selection = close_window(&cluster, start, &["cart"]).await;
@@ -114,4 +118,66 @@ async fn hold_keeps_what_the_events_of_a_missing_object_cite() {
 #[tokio::test]
 async fn hold_keeps_what_a_missing_event_about_its_robot_cites() {
     assert_hold_keeps_cause_of_lost_event("door").await;
+}
+
+#[tokio::test]
+async fn window_is_not_covered_while_the_declaration_of_its_loss_is_missing() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let mut agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "drive"})).await;
+    let start = Timestamp::now();
+    agent.save_event(json!({"type": "brake"})).await;
+    let selection = format!("--site plant --from {start} --to {}", Timestamp::now());
+    crate::investigation::wait_for_event_age(&cluster, "--type brake", 5).await;
+    archive_everything(&cluster).await;
+    let age_ms = start.duration_until(Timestamp::now()).as_millis() + 1000;
+    agent.send_request(json!({"command": "report_dropped_events", "event_count": 1, "age_ms": age_ms})).await;
+    agent.finish().await;
+    record_with(&cluster, "cart", "", &create_events("lidar")).await;
+    assert_eq!(list_reasons(&run_query(&cluster, &selection).await), ["cart overflow"]);
+
+    let path = archive_and_hide_object(&cluster).await;
+    for is_dropped in [false, true] {
+        if is_dropped {
+            assert_eq!(cluster.run("scrub").await.status, 1);
+            erase_stores(&cluster).await;
+        }
+        assert_eq!(list_reasons(&run_query(&cluster, &selection).await), ["cart replicas_unavailable"], "{is_dropped}");
+        let search = cluster.run(&format!("search {selection} --type brake --format json")).await.parse_json();
+        assert_eq!(search["incomplete"], true, "is_dropped={is_dropped}");
+    }
+    std::fs::rename(cluster.get_path(HIDDEN_OBJECT), path).unwrap();
+    wait_for_reasons(&cluster, &selection, &["cart overflow"]).await;
+}
+
+#[tokio::test]
+async fn returned_object_that_expires_is_no_recorder_loss() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    let path = archive_and_hide_object(&cluster).await;
+    assert_eq!(cluster.run("scrub").await.status, 1);
+    wait_for_reasons(&cluster, &incident.selection, &["cart recorder_loss"]).await;
+    std::fs::rename(cluster.get_path(HIDDEN_OBJECT), path).unwrap();
+    cluster.run("scrub").await.assert_success();
+    advance_clocks(&cluster, 40).await;
+    cluster.run("retention set --other-types --max-age 30d").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await >= EVENT_COUNT);
+    assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), ["cart expired"]);
+    let output = cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_success();
+    assert!(output.stderr.contains("warning"), "{output:?}");
+}
+
+#[tokio::test]
+async fn salvage_supplies_a_destroyed_object_that_had_expired_payloads() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let (start, events) = (Timestamp::now(), ["lidar", "brake"].map(|name| json!({"type": name, "payload": name})));
+    record_with(&cluster, "cart", "--offline", &events).await;
+    copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
+    let selection = format!("{} --type brake", close_window(&cluster, start, &["cart"]).await);
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
+    assert_eq!(run_job(&cluster, "retention apply", "redacted_events").await, 1);
+    remove_objects(&cluster).await;
+    cluster.run("robot salvage image").await.assert_success();
+    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["brake"]);
 }

@@ -42,3 +42,35 @@ async fn retired_robot_has_its_last_pose_and_is_named_after_expiry() {
     assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
     assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), ["cart expired"]);
 }
+
+#[tokio::test]
+async fn expired_entries_between_a_fork_and_a_window_do_not_make_it_expired() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    super::formats::copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
+    record_with(&cluster, "image", "", &vec![json!({"type": "first"}); 5]).await;
+    let (start, mut agent) = (Timestamp::now(), crate::robot_session::RunningAgent::start(&cluster, "cart", ""));
+    // The first events share a leaf with a retained entry, and so keep their headers.
+    for _ in 0..2 {
+        for event in create_events("second") {
+            agent.send_request(event).await;
+        }
+        agent.save_event(json!({"type": "second"})).await;
+        crate::investigation::wait_for_event_age(&cluster, "--type second", 4).await;
+    }
+    let expired_selection = format!("--site plant --from {start} --to {}", Timestamp::now());
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await >= EVENT_COUNT);
+
+    agent.save_event(json!({"type": "drive"})).await;
+    crate::investigation::wait_for_event_age(&cluster, "--type drive", 3).await;
+    archive_everything(&cluster).await;
+    let start = Timestamp::now() + jiff::SignedDuration::from_secs(1);
+    agent.save_event(json!({"type": "drive"})).await;
+    crate::investigation::wait_for_event_age(&cluster, "--type drive", 2).await;
+    agent.save_event(json!({"type": "brake"})).await;
+    let answer = run_query(&cluster, &format!("--site plant --from {start} --to {}", Timestamp::now())).await;
+    assert_eq!(list_types(&answer["events"]).last().unwrap(), "brake");
+    assert_eq!(list_reasons(&answer), ["cart fork"]);
+    assert!(list_reasons(&run_query(&cluster, &expired_selection).await).contains(&"cart expired".to_owned()));
+}

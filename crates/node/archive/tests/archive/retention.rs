@@ -281,3 +281,20 @@ async fn known_issue_old_copy_of_a_spool_revives_expired_payloads() {
     insert_record(&store, set_receipt(chain.build_record(40, 59), chain.time + 3 * DAY_NS)).await;
     assert!(list_runs(&store, &chain, has_payloads).await.is_empty(), "expired payloads are served again");
 }
+
+#[tokio::test(start_paused = true)]
+async fn retention_without_the_log_keeps_the_headers_of_any_possible_leaf() {
+    let (store, archive) = open_memory_node_in(SingleShard { is_log_unreadable: true, ..SingleShard::default() }).await;
+    // An entry takes 10 ms, and each block has 100.
+    let chain = TestChain::generate(0, 2000);
+    for records in chain.build_records(10).chunks(10) {
+        archive_records(&store, &archive, records.to_vec()).await;
+    }
+    let mut plan = create_plan(chain.time + DAY_NS);
+    plan.held_sequences
+        .insert(chain.stream.chain, SequenceSet::from_iter([cbb_format::SequenceRange::new(1050, 1050)]));
+    archive.apply_retention(plan, false, |_| ()).await.unwrap();
+    let runs = list_runs(&store, &chain, |record| !record.is_tombstone()).await;
+    assert!(matches!(runs[..], [(600..=800, 1300..=1500), (1999, 1999)]), "{runs:?}");
+    assert_eq!(list_runs(&store, &chain, has_payloads).await, [(1050, 1059)]);
+}

@@ -23,6 +23,8 @@ pub struct SingleShard {
     pub expects_damage: bool,
     /// How many entries a leaf of the log has after the requested ones.
     pub leaf_tail_length: u64,
+    /// Whether the log's trees are unreadable.
+    pub is_log_unreadable: bool,
     /// No two clocks agree until this is set.
     pub confirmed_time: Arc<OnceLock<Timestamp>>,
     /// The objects that the indexes of other nodes refer to.
@@ -76,6 +78,9 @@ impl Cluster for SingleShard {
         sequences: SequenceRange,
         _: Timestamp,
     ) -> Result<SequenceSet, String> {
+        if self.is_log_unreadable {
+            return Err("the log's object is missing".into());
+        }
         Ok(SequenceSet::from_iter([SequenceRange::new(sequences.first, sequences.last + self.leaf_tail_length)]))
     }
 

@@ -71,7 +71,12 @@ pub(super) fn register_handler(node: &Arc<Node>) {
             // A copy can lack the seals of its original, or arrive after its key was revoked.
             for class in [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed] {
                 let summary = Summary { stream: StreamKey { class, ..summary.stream }, ..summary.clone() };
-                let found = match_stream(&node.store, summary).await.map_err(|error| error.to_string())?;
+                let is_archived = node.store.get_archived_sequences(&summary.stream).overlaps(summary.range.sequences);
+                let found = match match_stream(&node.store, summary).await {
+                    // The object is beyond repair, so the segment may be the last copy of its unexpired events.
+                    Err(StoreError::Corrupt { .. }) if is_archived => ExpiryMatch::None,
+                    result => result.map_err(|error| error.to_string())?,
+                };
                 // A copy can add seals to the headers of an unsealed original, so the user must decide.
                 let limit = if class == StreamClass::Sealed { ExpiryMatch::Proven } else { ExpiryMatch::Probable };
                 *result = found.min(limit).max(*result);

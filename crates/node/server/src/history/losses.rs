@@ -39,12 +39,20 @@ pub(super) async fn report_losses(node: &Node, sequences: StreamSequences) -> Re
     // A recorder's chain has no other copy, and would fork if it continued from an earlier end.
     let is_robot = |stream: &StreamKey| state.robots.get(stream.robot).is_some_and(|robot| !robot.is_recorder);
     for (stream, set) in sequences.iter().filter(|(stream, _)| is_robot(stream)) {
+        let extents = node.store.list_extents(stream).await?;
         for &range in set.get_ranges() {
+            let summaries = extents.iter().map(|(_, extent)| &extent.summary);
+            let summaries = summaries.filter(|summary| summary.range.sequences.intersect(&range).is_some());
+            // Without an extent, another node has reported the range, and this one has dropped it since.
+            let Some(max_declared_age_ns) = summaries.map(cbb_format::loss::get_max_declared_age_ns).max() else {
+                continue;
+            };
             let detail = "the archive's object with these entries is destroyed".to_owned();
             let finding = Finding {
                 robot: Some(stream.robot),
                 chain: Some(stream.chain),
                 sequences: Some(range),
+                discriminator: max_declared_age_ns,
                 ..Finding::new(FindingKind::RecorderLoss, node.id, node.get_wall_time(), detail)
             };
             commands.push(Command::ReportFinding(Box::new(finding)));
