@@ -4,20 +4,27 @@ use cbb_format::{ChannelSchema, SchemaDefinition};
 use parquet::record::RowAccessor;
 use serde_json::json;
 
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, wait_until};
 use crate::ingest::raw_robot::{RawRobot, upload_ranges};
 use crate::investigation::{record_event, start_with_robots};
-use crate::robot_session::{RunningAgent, run_agent};
+use crate::robot_session::{RunningAgent, run_agent, run_query, select_since};
 
 const ALL_TIME: &str = "--site plant --from 2020-01-01T00:00:00Z --to 2100-01-01T00:00:00Z";
 
-/// Records `definition` as the schema of `/status`, and then a message whose payload is that text.
-fn record_status(robot: &mut RawRobot, definition: &str) {
+fn encode_schema(definition: &str) -> Vec<u8> {
     let schema =
         Some(SchemaDefinition { name: "acme/msg/Status".into(), encoding: "ros2msg".into(), data: definition.into() });
-    let channel = ChannelSchema { message_encoding: "cdr".into(), schema, ..ChannelSchema::default() };
+    ChannelSchema { message_encoding: "cdr".into(), schema, ..ChannelSchema::default() }.encode()
+}
+
+fn create_schema_event(definition: &str) -> serde_json::Value {
+    json!({"type": "cbb.schema:/status", "retained": true, "payload": String::from_utf8(encode_schema(definition)).unwrap()})
+}
+
+/// Records `definition` as the schema of `/status`, and then a message whose payload is that text.
+fn record_status(robot: &mut RawRobot, definition: &str) {
     let entry_type = format!("{}/status", ChannelSchema::TYPE_PREFIX).leak();
-    robot.record(entry_type, &channel.encode(), |header| header.flags.retained = true);
+    robot.record(entry_type, &encode_schema(definition), |header| header.flags.retained = true);
     robot.record("/status", definition.as_bytes(), |header| header.flags.retained = false);
 }
 
@@ -70,13 +77,7 @@ async fn cited_event_gets_no_replaced_definition() {
 #[tokio::test]
 async fn definition_does_not_apply_across_a_hole_before_the_window() {
     let cluster = start_with_robots("", &["damaged", "intact"]).await;
-    let record_schema = |definition: &'static str| {
-        let schema =
-            Some(SchemaDefinition { name: "a/msg/B".into(), encoding: "ros2msg".into(), data: definition.into() });
-        let channel = ChannelSchema { message_encoding: "cdr".into(), schema, ..ChannelSchema::default() };
-        json!({"type": "cbb.schema:/status", "retained": true, "payload": String::from_utf8(channel.encode()).unwrap()})
-    };
-    let mut lines = vec![record_schema("float64 speed"), record_schema("float64 distance")];
+    let mut lines = vec![create_schema_event("float64 speed"), create_schema_event("float64 distance")];
     lines.extend(vec![json!({"type": "drive"}); 3]);
     for robot in ["damaged", "intact"] {
         for (index, line) in lines.iter().enumerate() {
@@ -95,6 +96,32 @@ async fn definition_does_not_apply_across_a_hole_before_the_window() {
         let messages = export_selection(&cluster, &format!("{selection} --robot {robot}")).await;
         let [_, _, definition, _] = messages.iter().find(|message| message[0] == "/status").unwrap();
         assert_eq!(definition.starts_with("float64"), robot == "intact", "{robot}: {definition}");
+    }
+}
+
+#[tokio::test]
+async fn retained_message_before_the_window_has_its_definition_unless_that_was_replaced() {
+    let cluster = start_with_robots("", &["unchanged", "updated"]).await;
+    for robot in ["unchanged", "updated"] {
+        let mut agent = RunningAgent::start(&cluster, robot, "");
+        let message = json!({"type": "/status", "retained": true, "payload": "message"});
+        let update = (robot == "updated").then(|| create_schema_event("float64 distance"));
+        for event in [create_schema_event("float64 speed"), message].into_iter().chain(update) {
+            agent.save_event(event).await;
+            agent.save_event(json!({"type": "drive"})).await;
+        }
+        let selection = wait_until("several anchors lie between the message and the window", async || {
+            let selection = format!("{} --robot {robot}", select_since(jiff::Timestamp::now()));
+            agent.save_event(json!({"type": "drive"})).await;
+            let anchors = run_query(&cluster, &format!("{ALL_TIME} --robot {robot} --type cbb.anchor")).await;
+            (anchors["event_count"].as_u64() > Some(3)).then_some(selection)
+        })
+        .await;
+        agent.finish().await;
+        let messages = export_selection(&cluster, &selection).await;
+        let [_, _, definition, _] = messages.iter().find(|message| message[0] == "/status").unwrap();
+        assert!(definition.trim() == "float64 speed" || robot == "updated", "{definition}");
+        assert_ne!(definition.trim(), "float64 distance");
     }
 }
 

@@ -49,8 +49,15 @@ impl SchemaIndex {
                 && span.from < event.interval().earliest
                 && span.robot == event.robot()
         });
+        let window = answer.get_header().selection.window();
+        // The entry in force at the window's start also describes each earlier event that follows it.
+        let is_replaced_before_window = |id| {
+            let entry = answer.get_event_by_id(id);
+            entry.sequence() > event.sequence() && entry.interval().earliest <= window.from
+        };
         let has_context = !has_earlier_hole
-            && event.interval().overlaps(answer.get_header().selection.window())
+            && event.interval().earliest <= window.to
+            && (event.interval().overlaps(window) || !versions.clone().any(is_replaced_before_window))
             && summary.selected.binary_search_by(|robot| robot.as_str().cmp(event.robot())).is_ok();
         let mut entries = versions.filter(|_| has_context).map(|id| answer.get_event_by_id(id));
         entries
