@@ -118,6 +118,8 @@ async fn scrub_repairs_the_archived_audit_log_which_then_refills_the_nodes() {
 
     wait_until_audit_committed(&cluster).await;
     cluster.run("archive run --all").await.assert_success();
+    // The entry of that command is then committed, but not archived.
+    wait_until_audit_committed(&cluster).await;
     restart_nodes(&cluster, |directory| _ = std::fs::remove_dir_all(directory.join("audit"))).await;
     assert_eq!(list_audit_entries(&cluster).await[0], entries[0]);
     let file_name = format!("{}.log", chain_prefix.trim_end_matches('/'));

@@ -169,19 +169,26 @@ enum RestoreOutcome {
     WriteFailed,
 }
 
-/// Replaces the local copy by one that reaches `head`.
+/// Replaces the local copy by one that reaches `head`. If the end of the chain is lost, extends it by what remains.
 async fn restore_copy(copies: &Copies, head: &AuditHead, reads_archive: bool) -> RestoreOutcome {
     copies.copy_states.lock().insert(head.chain, CopyState::Incomplete);
     let (fetched, bytes) = match reads_archive {
         true => copies.fetch_any_copy(head, WorkClass::Repair).await,
         false => copies.fetch_best_copy(head, WorkClass::Repair).await,
     };
-    if !fetched.contains_head(head) {
-        return RestoreOutcome::NotFound;
+    let is_complete = fetched.contains_head(head);
+    if !is_complete {
+        let local_bytes = copies.read_local_copy(head.chain).await;
+        if bytes.strip_prefix(&local_bytes[..]).is_none_or(<[u8]>::is_empty) {
+            return RestoreOutcome::NotFound;
+        }
     }
     if let Err(error) = copies.replace_local_prefix(head.chain, bytes).await {
         tracing::error!(%error, chain = %head.chain, "cannot restore an audit chain");
         return RestoreOutcome::WriteFailed;
+    }
+    if !is_complete {
+        return RestoreOutcome::NotFound;
     }
     copies.copy_states.lock().insert(head.chain, CopyState::Complete(head.byte_count));
     RestoreOutcome::Restored
