@@ -47,7 +47,9 @@ pub async fn fetch_planned_bundle(
     plan: bytes::Bytes,
     request: &cbb_api::query::ExportRequest,
 ) -> bytes::Bytes {
-    let router = axum::Router::new().route(cbb_api::parts::EXPORT_PLAN_PATH, axum::routing::post(async || plan));
+    let version = u8::from(cbb_evidence::BundleVersion::default()).to_string();
+    let response = ([(cbb_api::query::BUNDLE_VERSION_HEADER, version)], plan);
+    let router = axum::Router::new().route(cbb_api::parts::EXPORT_PLAN_PATH, axum::routing::post(async || response));
     let mut config = cbb_api::ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
     config.endpoints.insert(0, start_mock_server(|_| router).await);
     cbb_retrieval::fetch_bundle(&cbb_api::Client::new(&config).unwrap(), request).await.unwrap()

@@ -179,7 +179,7 @@ async fn no_route_discloses_another_site() {
             let method: Method = method.to_uppercase().parse().unwrap();
             let mut is_understood = false;
             for (query, body) in sites.list_requests(&method) {
-                let query = if path == QUERY_PLAN_PATH { "?bundle_version=255" } else { query };
+                let query = if path.ends_with("/plan") { "?bundle_version=255" } else { query };
                 let (status, bytes) = sites.send_request(method.clone(), &format!("{path}{query}"), &body).await;
                 assert!(status < 429, "{method} {path}{query} {body}: {bytes:?}");
                 is_understood |= status != 400;

@@ -296,7 +296,7 @@ async fn export_is_witnessed_if_a_branch_arrives_just_before_it_or_between_its_p
         ..SelectionRequest::default()
     });
     let client = cluster.nodes.client();
-    let plan = client.fetch_bytes(&cbb_api::Request::post(EXPORT_PLAN_PATH, &request)).await.unwrap();
+    let plan = client.fetch_bytes(&cbb_retrieval::build_plan_request(EXPORT_PLAN_PATH, &request)).await.unwrap();
 
     record_events("clone", EVENT_COUNT / 2).await;
     cluster.run(&format!("export {options} --output fork.cbb")).await.assert_success();

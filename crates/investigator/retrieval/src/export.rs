@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use cbb_api::parts::EXPORT_PLAN_PATH;
-use cbb_api::query::ExportRequest;
-use cbb_api::{ApiError, Client, Request, Response};
-use cbb_evidence::BundleWriter;
+use cbb_api::query::{BUNDLE_VERSION_HEADER, ExportRequest};
+use cbb_api::{ApiError, Client, Response};
+use cbb_evidence::{BundleVersion, get_preamble};
 use futures::{StreamExt, stream};
 
-use crate::plan::{Plan, read_plan};
+use crate::plan::{Plan, build_plan_request, read_plan};
 
 /// Returns the same response as `POST /v1/export`, with a body that comes from all replicas at once.
 pub async fn start_export(client: &Client, request: &ExportRequest) -> Result<Response, ApiError> {
@@ -23,15 +23,22 @@ pub async fn start_export(client: &Client, request: &ExportRequest) -> Result<Re
 }
 
 async fn try_export(client: &Client, request: &ExportRequest, prefetch: bool) -> Result<Option<Response>, ApiError> {
-    let request = Request::post(EXPORT_PLAN_PATH, request).with_parameter("prefetch", Some(prefetch));
+    let request = build_plan_request(EXPORT_PLAN_PATH, request).with_parameter("prefetch", Some(prefetch));
     let response = client.send_request(&request).await?;
     let create_response = response.prepare_replacement();
-    Ok(read_plan(client, response).await?.map(|Plan { headers, part_sections, own_sections }| {
-        create_response(
-            headers,
-            stream::iter([Ok(BundleWriter::new().start())]).chain(part_sections).chain(own_sections),
-        )
-    }))
+    let Some(Plan { headers, part_sections, own_sections }) = read_plan(client, response).await? else {
+        return Ok(None);
+    };
+    let version = match headers.get(BUNDLE_VERSION_HEADER) {
+        Some(value) => {
+            serde_json::from_slice(value.as_bytes()).map_err(|error| crate::create_error(EXPORT_PLAN_PATH, error))?
+        }
+        None => BundleVersion::V2,
+    };
+    Ok(Some(create_response(
+        headers,
+        stream::iter([Ok(get_preamble(version))]).chain(part_sections).chain(own_sections),
+    )))
 }
 
 /// Returns the whole bundle, and starts again if the node that plans it fails.

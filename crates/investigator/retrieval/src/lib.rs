@@ -12,6 +12,7 @@ mod warnings;
 
 pub use export::{fetch_bundle, start_export};
 pub use output_file::{OutputFile, ProtectedFile};
+pub use plan::build_plan_request;
 pub use query::{QueryReply, fetch_answer, start_query};
 pub use warnings::{check_unknown_type, read_log_warning, read_unknown_type};
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_api::degradation::Degradation;
 use cbb_api::parts::{Frame, FrameReader};
-use cbb_api::{ApiError, Client, HeaderMap, Response};
+use cbb_api::{ApiError, Client, HeaderMap, Request, Response};
+use cbb_evidence::BundleVersion;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
@@ -27,6 +28,11 @@ pub(crate) struct Plan {
     pub(crate) part_sections: Sections,
     /// The plan's own sections, and then the attachment of its last frame.
     pub(crate) own_sections: Sections,
+}
+
+/// Builds the request for the plan at `path`, which states the bundle version of this client.
+pub fn build_plan_request(path: &str, body: &impl serde::Serialize) -> Request {
+    Request::post(path, body).with_parameter("bundle_version", Some(u8::from(BundleVersion::default())))
 }
 
 /// Returns `None` if the node failed or was cut off after it had started `response`.

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cbb_api::parts::{FRAMES_MEDIA_TYPE, QUERY_PLAN_PATH, QueryPlanRequest};
 use cbb_api::query::{QueryFormat, SelectionRequest};
-use cbb_api::{ApiError, Client, Request, Response};
-use cbb_evidence::{Answer, BundleVersion, DecodeOptions, SectionEvaluator, Threads};
+use cbb_api::{ApiError, Client, Response};
+use cbb_evidence::{Answer, DecodeOptions, SectionEvaluator, Threads};
 use cbb_spill::retain_bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use zstd::stream::raw::{Decoder, InBuffer, Operation, OutBuffer};
 
 use crate::create_error;
-use crate::plan::read_plan;
+use crate::plan::{build_plan_request, read_plan};
 
 const DECOMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 
@@ -33,7 +33,8 @@ pub async fn start_query(
     selection: SelectionRequest,
     format: QueryFormat,
 ) -> Result<QueryReply, ApiError> {
-    let request = &build_plan_request(selection, Some(format)).with_accepted_encoding("zstd");
+    let request = QueryPlanRequest { selection, format: Some(format) };
+    let request = &build_plan_request(QUERY_PLAN_PATH, &request).with_accepted_encoding("zstd");
     let fetch = || async {
         let response = client.send_request(request).await?;
         let has_header = |name: &str, value: &str| response.headers().get(name).is_some_and(|actual| actual == value);
@@ -48,15 +49,10 @@ pub async fn start_query(
 
 /// Evaluates `selection` locally whatever its size, and checks the signature of every seal.
 pub async fn fetch_answer(client: &Client, selection: SelectionRequest) -> Result<Answer, ApiError> {
-    let request = &build_plan_request(selection, None);
+    let request = &build_plan_request(QUERY_PLAN_PATH, &QueryPlanRequest { selection, format: None });
     client
         .retry_if_interrupted(|| async { evaluate_plan(client, client.send_request(request).await?, true).await })
         .await
-}
-
-fn build_plan_request(selection: SelectionRequest, format: Option<QueryFormat>) -> Request {
-    let request = Request::post(QUERY_PLAN_PATH, &QueryPlanRequest { selection, format });
-    request.with_parameter("bundle_version", Some(u8::from(BundleVersion::default())))
 }
 
 fn decompress_body(response: Response) -> Response {

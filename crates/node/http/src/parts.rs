@@ -7,7 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, IntoResponseParts, Response};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
-use cbb_api::parts::{ExportPlanParameters, FRAMES_MEDIA_TYPE, Frame, QueryPlanParameters, QueryPlanRequest};
+use cbb_api::parts::{FRAMES_MEDIA_TYPE, Frame, PlanParameters, QueryPlanRequest};
 use cbb_api::query::ExportRequest;
 use cbb_evidence::BundleVersion;
 use futures::{FutureExt, StreamExt, stream};
@@ -30,14 +30,25 @@ fn respond_with_frames(headers: impl IntoResponseParts, frames: cbb_query::Body)
     ([(CONTENT_TYPE, FRAMES_MEDIA_TYPE)], headers, Body::from_stream(frames)).into_response()
 }
 
+fn check_client_version(parameters: &PlanParameters) -> Result<(), HttpError> {
+    let version = u8::from(BundleVersion::default());
+    if parameters.bundle_version >= version {
+        return Ok(());
+    }
+    let message =
+        format!("this client lacks version {version} of the bundle format; upgrade the client to the nodes' release");
+    Err(HttpError::new(ErrorCode::Conflict, message))
+}
+
 /// Streams a bundle's smaller sections, and tickets for the others. For `cbb` and its libraries.
 #[utoipa::path(post, path = "/v1/export/plan", tag = "investigation", request_body = ExportRequest, responses((status = 200, content_type = "application/vnd.cbb.frames")))]
 async fn plan_export(
     State(state): State<AppState>,
     principal: Principal,
-    Query(parameters): Query<ExportPlanParameters>,
+    Query(parameters): Query<PlanParameters>,
     Json(request): Json<ExportRequest>,
 ) -> Result<Response, HttpError> {
+    check_client_version(&parameters)?;
     let (sender, prefetch) = oneshot::channel();
     let mut plan = Box::pin(async move {
         let sender = parameters.prefetch.then_some(sender);
@@ -68,18 +79,14 @@ async fn plan_query(
     State(state): State<AppState>,
     principal: Principal,
     headers: HeaderMap,
-    Query(parameters): Query<QueryPlanParameters>,
+    Query(parameters): Query<PlanParameters>,
     Json(request): Json<QueryPlanRequest>,
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
-    let version = u8::from(BundleVersion::default());
-    let can_client_evaluate = parameters.bundle_version >= version;
-    if !can_client_evaluate && request.format.is_none() {
-        let message = format!(
-            "this client cannot evaluate version {version} of the bundle format; upgrade the client to the nodes' release"
-        );
-        return Err(HttpError::new(ErrorCode::Conflict, message));
-    }
+    let can_client_evaluate = match check_client_version(&parameters) {
+        Err(error) if request.format.is_none() => return Err(error),
+        result => result.is_ok(),
+    };
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let queries = &principal.open_queries(&state);
     let run = async {

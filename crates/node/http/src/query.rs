@@ -13,8 +13,8 @@ use cbb_api::access::Permission;
 use cbb_api::degradation::Degradation;
 use cbb_api::parts::PartList;
 use cbb_api::query::{
-    ATTESTED_CAUSES_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryFormat, QueryRequest, QueryResponse, ResultCounts,
-    SelectionRequest, UNKNOWN_TYPE_HEADER,
+    ATTESTED_CAUSES_HEADER, BUNDLE_VERSION_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryFormat, QueryRequest,
+    QueryResponse, ResultCounts, SelectionRequest, UNKNOWN_TYPE_HEADER,
 };
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, AnswerSummary, Circle, DecodedRobot, Redaction, Selection};
@@ -242,6 +242,7 @@ pub(crate) fn describe_bundle(result: &QueryResult, log: &BundleSources) -> impl
         log.is_degraded.then(|| assess_degradation(result.get_answer()).to_headers()),
         warning,
         attested_count,
+        [(BUNDLE_VERSION_HEADER, u8::from(result.get_answer().get_header().version).to_string())],
     )
 }
 

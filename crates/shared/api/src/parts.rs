@@ -33,18 +33,13 @@ pub struct QueryPlanRequest {
     pub format: Option<QueryFormat>,
 }
 
-/// The parameters of [`QUERY_PLAN_PATH`].
+/// The parameters of [`EXPORT_PLAN_PATH`] and [`QUERY_PLAN_PATH`].
 #[derive(Clone, Debug, Deserialize)]
-pub struct QueryPlanParameters {
-    /// The latest version of the bundle format that the client evaluates. Clients before version 3 state none.
+pub struct PlanParameters {
+    /// The latest version of the bundle format that the client supports. Clients before version 3 state none.
     #[serde(default)]
     pub bundle_version: u8,
-}
-
-/// The parameters of [`EXPORT_PLAN_PATH`].
-#[derive(Clone, Debug, Deserialize)]
-pub struct ExportPlanParameters {
-    /// Lets the node start the response before it knows the result.
+    /// Lets the node start an export's response before it knows the result.
     #[serde(default)]
     pub prefetch: bool,
 }

@@ -66,6 +66,9 @@ pub const UNKNOWN_TYPE_HEADER: &str = "cbb-unknown-type";
 /// Response header of a bundle: the number of resolved citations whose target it leaves out.
 pub const ATTESTED_CAUSES_HEADER: &str = "cbb-attested-cause-count";
 
+/// Response header of a bundle: its format version. Nodes before version 3 state none.
+pub const BUNDLE_VERSION_HEADER: &str = "cbb-bundle-version";
+
 /// Response header of a bundle that will not verify with the present trust root: the reason.
 pub const LOG_WARNING_HEADER: &str = "cbb-log-warning";
 

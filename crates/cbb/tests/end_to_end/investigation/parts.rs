@@ -11,7 +11,7 @@ use cbb_api::query::{EXPORT_PATH, ExportRequest, QUERY_PATH, QueryFormat, QueryR
 use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request};
 use cbb_evidence::{Answer, DecodeOptions, Threads, TrustRoot, verify_bundle};
 use cbb_http::HttpError;
-use cbb_retrieval::{QueryReply, fetch_answer, fetch_bundle, start_export, start_query};
+use cbb_retrieval::{QueryReply, build_plan_request, fetch_answer, fetch_bundle, start_export, start_query};
 use futures::{StreamExt, stream};
 
 use super::*;
@@ -48,7 +48,8 @@ fn list_payloads(cluster: &TestCluster, bundle: Bytes) -> BTreeSet<([u8; 32], Op
 
 async fn fetch_parts(client: &Client) -> Vec<Part> {
     let request = ExportRequest::new(select_all());
-    let mut reader = FrameReader::new(client.send_request(&Request::post(EXPORT_PLAN_PATH, &request)).await.unwrap());
+    let mut reader =
+        FrameReader::new(client.send_request(&build_plan_request(EXPORT_PLAN_PATH, &request)).await.unwrap());
     let Frame::Parts(list) = reader.read_frame().await.unwrap().0 else { panic!("the plan has no parts") };
     list.parts
 }
@@ -82,6 +83,21 @@ async fn client_of_an_earlier_bundle_version_gets_a_rendered_answer_or_the_upgra
     assert_same_lines(&response.read_to_end().await.unwrap(), &expected, &select_all());
     let error = send_request(None).await.err().unwrap();
     assert!(error.to_string().contains("upgrade the client"), "{error}");
+    let request = Request::post(EXPORT_PLAN_PATH, &ExportRequest::new(select_all()));
+    let error = client.fetch_bytes(&request).await.map(drop).unwrap_err();
+    assert!(error.to_string().contains("upgrade the client"), "{error}");
+}
+
+#[tokio::test]
+async fn bundle_of_an_earlier_node_starts_with_its_version() {
+    let cluster = TestCluster::start().await;
+    let parts = Frame::Parts(PartList { node_url: String::new(), parts: Vec::new() });
+    let plan = [parts, Frame::End].map(|frame| frame.encode(Bytes::new()).concat()).concat();
+    let router = axum::Router::new().route(EXPORT_PLAN_PATH, axum::routing::post(async || plan));
+    let mut config = ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
+    config.endpoints = vec![start_mock_server(|_| router).await];
+    let bundle = fetch_bundle(&Client::new(&config).unwrap(), &ExportRequest::new(select_all())).await.unwrap();
+    assert_eq!(bundle.strip_prefix(cbb_evidence::BUNDLE_MAGIC), Some(&[2][..]));
 }
 
 #[tokio::test]
@@ -172,7 +188,7 @@ async fn start_cutting_proxy(cluster: &TestCluster, remaining_cuts: Arc<AtomicUs
         if method == cbb_api::Method::GET {
             return Ok(Body::empty());
         }
-        if uri.query() == Some("prefetch=true") {
+        if uri.query().is_some_and(|query| query.contains("prefetch=true")) {
             let frames = [Frame::Prefetch(PartList { node_url: String::new(), parts: Vec::new() }), Frame::End];
             return Ok(Body::from(frames.map(|frame| frame.encode(Bytes::new()).concat()).concat()));
         }
@@ -181,7 +197,7 @@ async fn start_cutting_proxy(cluster: &TestCluster, remaining_cuts: Arc<AtomicUs
             Some(1) => std::future::pending().await,
             _ => {}
         }
-        let request = Request::new(cbb_api::Method::POST, uri.path()).with_body("application/json", body);
+        let request = build_plan_request(uri.path(), &()).with_body("application/json", body);
         let response = client.send_request(&request).await.unwrap();
         let take_cut = || remaining_cuts.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| it.checked_sub(1));
         if uri.path() != PART_PATH || take_cut().is_err() {
@@ -219,7 +235,7 @@ async fn export_resumes_when_a_replica_is_unreachable_late_paused_or_killed() {
 
     for is_killed in [false, true] {
         // The victim fails after the plan has given it parts.
-        let plan = client.fetch_bytes(&Request::post(EXPORT_PLAN_PATH, &request)).await.unwrap();
+        let plan = client.fetch_bytes(&build_plan_request(EXPORT_PLAN_PATH, &request)).await.unwrap();
         let victim = 1;
         match is_killed {
             true => cluster.nodes.kill_node(victim).await.unwrap(),

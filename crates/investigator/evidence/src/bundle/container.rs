@@ -57,7 +57,8 @@ impl Section {
 }
 
 /// Returns the bytes that start a bundle.
-pub(super) fn get_preamble(version: BundleVersion) -> Bytes {
+/// Returns the first bytes of a bundle of `version`.
+pub fn get_preamble(version: BundleVersion) -> Bytes {
     [MAGIC, &[version.into()]].concat().into()
 }
 

@@ -17,6 +17,7 @@ mod verifier;
 mod version;
 mod writer;
 
+pub use container::get_preamble;
 pub use container::{MAGIC as BUNDLE_MAGIC, Section};
 pub use log_alignment::LogRange;
 pub use log_junction::RangeStatus;
