@@ -56,6 +56,7 @@ impl Session {
             stream: stream.clone(),
             watchdog: None,
             is_spool_stalled: false,
+            is_loss_file_stalled: false,
             backlog_time: None,
         };
         let buffer = vec![0; READ_BUFFER_BYTES];
@@ -80,6 +81,7 @@ impl Session {
             self.line_arrival = self.splitter.has_partial_line().then(|| self.line_arrival.unwrap_or(arrival));
         }
         self.stream.mark_executed();
+        self.executor.store_pending_loss().await;
         Ok(chunk?.is_some())
     }
 
@@ -107,6 +109,7 @@ struct RequestExecutor {
     stream: Arc<InputStream>,
     watchdog: Option<InputWatchdog>,
     is_spool_stalled: bool,
+    is_loss_file_stalled: bool,
     /// The monotonic time of the last event, if the client can have queued further ones.
     backlog_time: Option<u64>,
 }
@@ -164,6 +167,13 @@ impl RequestExecutor {
             let flush = tokio::time::timeout(WRITE_STALL_TIMEOUT, self.robot.flush());
             self.is_spool_stalled = !matches!(flush.await, Ok(Ok(())));
         }
+    }
+
+    /// Precedes the responses, because a client reports only unanswered requests as lost in a crash of the agent.
+    /// A stall is waited for only once.
+    async fn store_pending_loss(&mut self) {
+        let timeout = if self.is_loss_file_stalled { Duration::ZERO } else { WRITE_STALL_TIMEOUT };
+        self.is_loss_file_stalled = tokio::time::timeout(timeout, self.robot.store_pending_loss()).await.is_err();
     }
 
     fn record_event(&self, request: ParsedRequest, arrival: Arrival) -> Result<Response, RequestError> {

@@ -14,6 +14,7 @@ use cbb_format::{
 use cbb_platform::{Clock, Platform};
 
 use crate::clock_file::ClockFile;
+use crate::loss_file::PendingLoss;
 use crate::spool::{ChainState, EncodedSegment, SEGMENT_TARGET_BYTES, SegmentDescriptor};
 use crate::time_bounds::TimeBounds;
 use crate::update_order::{NewestUpdate, Update, UpdateOrder};
@@ -108,6 +109,8 @@ pub(crate) struct ChainWriter {
 
     spool_limit_bytes: u64,
     refusals: Option<Refusals>,
+    /// It is obsolete once its entry is durable.
+    pending_loss: Option<PendingLoss>,
     refused_event_count: u64,
     /// The zone that a refused event named, or the empty name after a loss of events that can have named any.
     pending_zone: Option<Name>,
@@ -167,6 +170,7 @@ impl ChainWriter {
             has_urgent_event: false,
             spool_limit_bytes,
             refusals: None,
+            pending_loss: None,
             refused_event_count: 0,
             pending_zone: None,
             input_state: None,
@@ -198,10 +202,12 @@ impl ChainWriter {
     }
 
     /// Continues the chain of `state` after sealing its unsealed tail, in a boot that began at `start_time`.
+    /// `has_crashed` means that the previous boot's process died while the operating system kept running.
     pub fn start_boot(
         platform: &Platform,
         key: SigningKey,
         state: &ChainState,
+        has_crashed: bool,
         spool_limit_bytes: u64,
         start_time: u64,
     ) -> Self {
@@ -220,13 +226,25 @@ impl ChainWriter {
         writer.time_bounds = TimeBounds::new(last_hlc, start_time);
         // A skipped number makes the span of that boot an unclean restart.
         writer.boot = writer.head.boot + 1 + u32::from(state.has_unwritten_boot);
-        writer.pending_zone = (state.is_zone_observed || state.has_unwritten_boot).then(Name::default);
+        // The crash can have lost a zone change, which a producer that outlives it does not repeat.
+        writer.pending_zone = (state.is_zone_observed || state.has_unwritten_boot || has_crashed).then(Name::default);
         writer.previous_boot_end_time = writer.head.monotonic_time;
         (writer.input_start_time, writer.entry_time) = (start_time, Some(start_time));
         writer.boot_sequence = writer.next_sequence;
         writer.append_system_event(&SystemEvent::Boot { last_sealed_sequence });
         writer.entry_time = None;
         writer
+    }
+
+    /// Declares `loss`, whose entry an earlier boot with this monotonic clock did not write.
+    pub fn restore_loss(&mut self, loss: PendingLoss) {
+        self.add_refusals(0, self.clock.get_monotonic_time().cast_signed().abs_diff(loss.start_time));
+        self.append_deferred_entries();
+    }
+
+    /// Returns the losses that began before the head, unless durable entries declare all of them.
+    pub fn get_pending_loss(&self) -> Option<PendingLoss> {
+        self.pending_loss.filter(|loss| loss.position.1 >= self.durable_count)
     }
 
     /// Records the valid part of `event`, and counts it as refused if that is not all of it.
@@ -508,6 +526,13 @@ impl ChainWriter {
         refusals.earlier_age_ns = refusals.earlier_age_ns.max(age_ns.saturating_sub(now));
         refusals.last_monotonic_time = now;
         self.refused_event_count = self.refused_event_count.saturating_add(count);
+        if now.saturating_sub(age_ns) < self.head.monotonic_time {
+            let start_time = now.cast_signed().saturating_sub_unsigned(age_ns);
+            let start_time = self.get_pending_loss().map_or(start_time, |loss| loss.start_time.min(start_time));
+            // Refusals precede every other entry.
+            let position = (self.boot, self.next_sequence);
+            self.pending_loss = Some(PendingLoss { chain: self.head.chain, position, start_time });
+        }
     }
 
     pub fn set_spool_limit(&mut self, spool_limit_bytes: u64) {

@@ -4,7 +4,6 @@
 
 use cbb_format::system::Anchor;
 use cbb_format::{ChainId, SealBody};
-use cbb_platform::Clock;
 use serde::{Deserialize, Serialize};
 
 use crate::RobotDirectory;
@@ -25,18 +24,18 @@ pub(crate) struct ClockFile {
 }
 
 impl ClockFile {
-    /// Adds the boot of `head` to the stored boots, or replaces them if they read another clock.
-    /// Returns `None` if `clock` has no id.
-    pub fn add_boot(directory: &RobotDirectory, clock: &dyn Clock, head: &SealBody) -> Option<Self> {
-        let clock_id = clock.read_monotonic_clock_id()?;
-        let stored = directory.read_toml::<Self>(FILE_NAME).unwrap_or_default().filter(|stored| {
-            (&stored.clock_id, stored.chain, Some(stored.last_boot))
-                == (&clock_id, head.chain, head.boot.checked_sub(1))
-        });
+    /// Returns the stored boots if they read the clock `clock_id`.
+    pub fn read(directory: &RobotDirectory, clock_id: &str) -> Option<Self> {
+        directory.read_toml::<Self>(FILE_NAME).unwrap_or_default().filter(|stored| stored.clock_id == clock_id)
+    }
+
+    /// Adds the boot of `head` to the `stored` boots, or replaces them if it does not follow them.
+    pub fn add_boot(directory: &RobotDirectory, clock_id: String, stored: Option<Self>, head: &SealBody) -> Self {
+        let stored = stored.filter(|it| (it.chain, Some(it.last_boot)) == (head.chain, head.boot.checked_sub(1)));
         let (first_boot, anchor) = stored.map_or((head.boot, None), |stored| (stored.first_boot, stored.anchor));
         let file = Self { clock_id, chain: head.chain, first_boot, last_boot: head.boot, anchor };
         file.write(directory);
-        Some(file)
+        file
     }
 
     /// Takes `anchor` if the stored one is old, and returns a copy to write in that case.

@@ -169,6 +169,15 @@ impl RobotDirectory {
         self.write_file(name, text.as_bytes())
     }
 
+    /// Writes `value` in place and without a sync, padded with spaces to `length` bytes.
+    pub(crate) fn overwrite_toml(&self, name: &str, value: &impl Serialize, length: usize) -> Result<(), ClientError> {
+        let text = toml::to_string(value).map_err(|error| self.create_invalid_file_error(name, error))?;
+        let path = self.path.join(name);
+        (self.file_system.open(&path, OpenMode::Write))
+            .and_then(|file| file.write_all_at(format!("{text:length$}").as_bytes(), 0))
+            .map_err(ClientError::from_io(&path))
+    }
+
     fn read_key(&self, name: &str) -> Result<Option<SigningKey>, ClientError> {
         let Some(text) = self.read_file(name)? else {
             return Ok(None);

@@ -10,6 +10,7 @@ use cbb_platform::Platform;
 
 use crate::chain_writer::ChainWriter;
 use crate::clock_file::ClockFile;
+use crate::loss_file::LossFile;
 use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory, SpoolIndex, SpoolWriter};
 use crate::{
     ClientError, Event, InputQueue, Observer, Omissions, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions,
@@ -26,6 +27,7 @@ pub struct OfflineRobot {
     pub(crate) identity_key: SigningKey,
     pub(crate) chain: ChainWriter,
     pub(crate) clock_file: Option<ClockFile>,
+    pub(crate) loss_file: LossFile,
     pub(crate) index: SpoolIndex,
     pub(crate) spool: Arc<SpoolDirectory>,
     pub(crate) spool_writer: SpoolWriter,
@@ -66,9 +68,19 @@ impl OfflineRobot {
             Some(state) => directory.read_signing_key(state.key_id)?,
             None => None,
         };
+        let clock_id = platform.clock.read_monotonic_clock_id();
+        let stored_clock = clock_id.as_ref().and_then(|clock_id| ClockFile::read(&directory, clock_id));
+        let loss_file = LossFile::new(directory.clone(), clock_id.clone());
         let mut last_boot = None;
         let mut chain = if let Some((state, key)) = state.zip(signing_key) {
-            let chain = ChainWriter::start_boot(&platform, key, &state, limit_bytes, start_time);
+            let has_crashed = !state.is_shut_down && stored_clock.is_some();
+            let mut chain = ChainWriter::start_boot(&platform, key, &state, has_crashed, limit_bytes, start_time);
+            if let Some(loss) = loss_file.read_loss()
+                && loss.chain == state.last_seal.chain
+                && loss.position > state.last_position
+            {
+                chain.restore_loss(loss);
+            }
             last_boot = Some(chain.get_head().boot - 1 - u32::from(state.has_unwritten_boot));
             chain
         } else {
@@ -86,10 +98,11 @@ impl OfflineRobot {
             };
             ChainWriter::start_chain(&platform, identity_key.clone(), genesis, limit_bytes)
         };
-        let clock_file = ClockFile::add_boot(&directory, &*platform.clock, chain.get_head());
+        let clock_file = clock_id.map(|id| ClockFile::add_boot(&directory, id, stored_clock, chain.get_head()));
         clock_file.iter().for_each(|clock_file| chain.inherit_clock(clock_file));
         let mut robot = Self {
             clock_file,
+            loss_file,
             spool_writer: SpoolWriter::new(spool.clone(), contents.next_file_number),
             index: SpoolIndex::new(contents),
             unwritten_segments: Vec::new(),

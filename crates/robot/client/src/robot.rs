@@ -87,6 +87,7 @@ impl Robot {
             }),
             pacer: Mutex::new(Pacer::new(robot.config.options.upload_limit_bytes_per_second, Instant::now())),
             boot_replicas: robot.directory.read_replicas(),
+            loss_file: Arc::new(robot.loss_file.into()),
             sent_bytes: 0.into(),
             wake_writer: Notify::new(),
             wake_live_lane: Notify::new(),
@@ -171,6 +172,18 @@ impl Robot {
         self.update_chain(|chain, _| {
             chain.count_refusals(0, self.get_monotonic_time().saturating_sub(monotonic_time) + 1)
         });
+    }
+
+    /// Makes the losses and the spans of late events so far outlast a crash of this process. It waits for no sync.
+    pub async fn store_pending_loss(&self) {
+        let get_pending_loss = || self.shared.recording.lock().chain.get_pending_loss();
+        if get_pending_loss().is_none() {
+            return;
+        }
+        let mut file = self.shared.loss_file.clone().lock_owned().await;
+        if let Some(loss) = get_pending_loss().filter(|loss| !file.has_loss(loss)) {
+            self.shared.platform.run_blocking(WorkClass::Disk, move || file.write_loss(loss)).await;
+        }
     }
 
     /// Declares that the events come from a remote source, and its state. A shutdown then records

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::chain_writer::ChainWriter;
+use crate::loss_file::LossFile;
 use crate::spool::SpoolIndex;
 use crate::uplink::Pacer;
 use crate::{ClientError, Observer, RobotConfig, RobotDirectory};
@@ -60,6 +61,8 @@ pub(crate) struct Shared {
     pub recording: Mutex<Recording>,
     pub uplink: Mutex<Uplink>,
     pub pacer: Mutex<Pacer>,
+    /// It is locked before `recording`, and during its I/O.
+    pub loss_file: Arc<tokio::sync::Mutex<LossFile>>,
     pub sent_bytes: AtomicU64,
     pub wake_writer: Notify,
     pub wake_live_lane: Notify,

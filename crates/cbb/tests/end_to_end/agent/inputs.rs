@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use cbb_agent::Recorder;
 use cbb_agent::messages::Command;
-use cbb_client::{Event, MAX_EVENT_DELAY};
+use cbb_client::{Event, MAX_EVENT_DELAY, RobotDirectory};
+use cbb_platform::Platform;
 use jiff::Timestamp;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -159,6 +160,75 @@ async fn clears_the_zone_only_if_the_lost_part_of_an_event_can_name_one() {
     let answer = run_query(&cluster, &select_since(start)).await;
     let zones = Vec::from_iter(list_events(&answer).iter().map(|event| event["zone"].as_str().unwrap_or_default()));
     assert_eq!(zones, ["dock", "dock", "dock", "", "gate", ""]);
+}
+
+#[tokio::test]
+async fn keeps_no_zone_that_a_line_lost_in_a_crash_can_have_replaced() {
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    let lines = ["dock-7", "aisle-1"].map(|zone| json!({"type": "enter", "zone": zone}).to_string());
+    run_agent(&cluster, "cart", "", &lines.join("\n")).await.assert_success();
+    let query_next_run = async || {
+        let mut agent = RunningAgent::start(&cluster, "cart", "");
+        wait_for_reasons(&cluster, &[]).await;
+        let time = Timestamp::now();
+        wait_for_reasons(&cluster, &[]).await;
+        let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time} --zone dock-7")).await;
+        agent.send_request(json!({"type": "collision"})).await;
+        agent.finish().await;
+        answer
+    };
+    assert_eq!(query_next_run().await["elsewhere"], json!(["cart"]));
+
+    let mut agent = start_stdio_agent(&cluster).await;
+    pause_agent(&agent).await;
+    agent.stdin.as_mut().unwrap().write_all(format!("{}\n", lines[0]).as_bytes()).await.unwrap();
+    agent.kill().await.unwrap();
+    let answer = query_next_run().await;
+    assert_eq!((&answer["covered"], &answer["selected"]), (&json!(["cart"]), &json!(["cart"])));
+
+    run_agent(&cluster, "cart", "", &format!("{}\n{}", lines[1], json!({"type": "tick"}))).await.assert_success();
+    let answer = run_query(&cluster, &select_since(start)).await;
+    let zones = Vec::from_iter(list_events(&answer).iter().map(|event| event["zone"].as_str().unwrap_or_default()));
+    assert_eq!(zones, ["dock-7", "aisle-1", "aisle-1", "", "aisle-1", "aisle-1"]);
+}
+
+#[tokio::test]
+async fn names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash() {
+    let cluster = start_cluster_with_cart().await;
+    let directory = RobotDirectory::new(&Platform::system(), &cluster.get_path("cart"));
+    let mut config = directory.read_config().unwrap();
+    // Only a flush writes the spool before the agent is killed.
+    let options = &mut config.options;
+    (options.seal_interval_ms, options.heartbeat_interval_ms, options.tail_interval_ms) = (60_000, 60_000, 0);
+    directory.write_config(&config).unwrap();
+    for (mut request, is_late) in [
+        (json!({"type": "obstacle"}), true),
+        (json!({"command": "report_dropped_events", "event_count": 1}), true),
+        (json!({"type": "obstacle"}), false),
+    ] {
+        let mut agent = RunningAgent::start(&cluster, "cart", "");
+        agent.save_event(json!({"type": "tick", "urgent": true})).await;
+        let time = wait_until("a time is covered, and an event of it is late", async || {
+            let time = Timestamp::now();
+            tokio::time::sleep(2 * MAX_EVENT_DELAY).await;
+            agent.save_event(json!({"type": "tick", "urgent": true})).await;
+            let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time}")).await;
+            (answer["covered"] == json!(["cart"])).then_some(time)
+        })
+        .await;
+        if is_late {
+            request["age_ms"] = json!(Timestamp::now().duration_since(time).as_millis());
+        }
+        assert!(agent.send_request(&request).await["error"].is_null());
+        agent.kill().await;
+        run_agent(&cluster, "cart", "", "").await.assert_success();
+        // A further run does not declare that loss again.
+        let later_time = Timestamp::now();
+        run_agent(&cluster, "cart", "", "").await.assert_success();
+        let expected = BTreeSet::from_iter(is_late.then(|| "overflow".into()));
+        assert_eq!(list_reasons_at(&cluster, time, "").await, expected, "request={request}");
+        assert_eq!(list_reasons_at(&cluster, later_time, "").await, BTreeSet::new(), "request={request}");
+    }
 }
 
 #[tokio::test]

@@ -26,6 +26,10 @@ pub(crate) struct ChainState {
     pub has_unwritten_boot: bool,
     /// Whether the zone of the last entry is that of an observed vehicle.
     pub is_zone_observed: bool,
+    /// Whether the last entry is a `cbb.shutdown`.
+    pub is_shut_down: bool,
+    /// The boot and the sequence number of the last entry.
+    pub last_position: (u32, u64),
 }
 
 pub(crate) struct ScannedFile {
@@ -196,6 +200,8 @@ impl SpoolContents {
         self.chain_state = Some(ChainState {
             has_unwritten_boot: self.unwritten_markers.contains(&last_boot),
             is_zone_observed: last_entry.header.flags.observed && !last_entry.subjects.is_empty(),
+            is_shut_down: last_entry.event_type == SystemEvent::Shutdown.get_type(),
+            last_position: (last_entry.header.boot, last_entry.header.sequence),
             last_seal: seal.body.clone(),
             last_header: *decoded.get_header(decoded.get_entry_count() - 1),
             key_id,
