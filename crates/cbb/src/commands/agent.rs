@@ -11,7 +11,7 @@ use cbb_agent::{
     DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder, SavedRanges, SocketServer, StreamMonitor, serve_stdio,
 };
 use cbb_client::{ClientError, OfflineRobot, Robot};
-use cbb_platform::{Clock, Platform, SystemClock};
+use cbb_platform::Platform;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::destination::start_spinner;
@@ -185,7 +185,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     // SAFETY: Rust's runtime opens descriptor 0 if it is closed, and this command uses it nowhere else.
     let input = unsafe { OwnedFd::from_raw_fd(0) };
     // The monitor dates the lines that arrive while the spool is opened.
-    let input = monitor.add_stream(input, SystemClock.get_monotonic_time())?;
+    let input = monitor.add_inherited_stream(input)?;
     let robot = open_robot()?;
     let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
     let robot = robot.start(saved_ranges.clone());

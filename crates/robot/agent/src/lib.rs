@@ -9,6 +9,7 @@
 
 mod client;
 mod error;
+mod inherited_input;
 mod inputs;
 mod json;
 mod lines;

@@ -4,17 +4,18 @@
 //! sample adds arrived after the sample before it.
 
 use std::collections::VecDeque;
-use std::fs::{File, FileTimes};
+use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use cbb_client::{Arrival, InputQueue};
 use cbb_platform::{Clock, SystemClock};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
+
+use crate::inherited_input::find_input_age;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A stream with this many unread bytes may be full, so that its producer's write blocks.
@@ -41,20 +42,17 @@ impl StreamMonitor {
         Ok(monitor)
     }
 
-    /// Adds a stream that had no input at the monotonic time `empty_time`. A pipe or a socket can be older than its
-    /// reader, so its input can date from its last access, which for an anonymous one can be its creation.
-    pub fn add_stream(&self, descriptor: OwnedFd, mut empty_time: u64) -> io::Result<Arc<InputStream>> {
+    /// Adds a stream that this process did not open, and whose input can therefore be older than the process.
+    pub fn add_inherited_stream(&self, descriptor: OwnedFd) -> io::Result<Arc<InputStream>> {
+        let (file, now) = (File::from(descriptor), Duration::from_nanos(SystemClock.get_monotonic_time()));
+        let age = find_input_age(&file)?;
+        self.add_stream(file.into(), now.saturating_sub(age).as_nanos() as u64)
+    }
+
+    /// Adds a stream that had no input at the monotonic time `empty_time`.
+    pub(crate) fn add_stream(&self, descriptor: OwnedFd, empty_time: u64) -> io::Result<Arc<InputStream>> {
         let file = File::from(descriptor);
         let metadata = file.metadata()?;
-        // A socket has no access time until an agent has set one.
-        let is_socket = metadata.file_type().is_socket();
-        if is_socket && let Err(error) = file.set_times(FileTimes::new().set_accessed(SystemTime::now())) {
-            tracing::debug!(%error, "a later agent cannot tell how long input has waited in this socket");
-        }
-        if metadata.file_type().is_fifo() || (is_socket && metadata.atime() != 0) {
-            let age = metadata.accessed()?.elapsed().unwrap_or_default();
-            empty_time = Duration::from_nanos(empty_time).saturating_sub(age).as_nanos() as u64;
-        }
         let log = Mutex::new(ArrivalLog { sample_time: empty_time, ..ArrivalLog::default() });
         let stream = Arc::new(InputStream { is_regular_file: metadata.is_file(), file, log });
         stream.take_sample(&mut stream.log.lock());
@@ -192,6 +190,9 @@ pub(crate) fn poll_readable(descriptor: &impl std::os::fd::AsFd, timeout: Option
 
 #[cfg(test)]
 mod tests {
+    use std::fs::FileTimes;
+    use std::time::SystemTime;
+
     use super::*;
 
     const INTERVAL_NS: u64 = SAMPLE_INTERVAL.as_nanos() as u64;
@@ -215,5 +216,44 @@ mod tests {
         let list_after = |count| list_arrivals(&[vec![0, 0], vec![8192; count], vec![8200]].concat());
         assert_eq!(list_after(10)[1], [8, 11, 12]);
         assert_eq!(list_after(50)[1], [8, 1, 52]);
+    }
+
+    const STREAM_AGE: Duration = Duration::from_secs(1000);
+
+    fn add_stream(file: &File) -> Arc<InputStream> {
+        StreamMonitor { streams: Mutex::default() }.add_inherited_stream(file.try_clone().unwrap().into()).unwrap()
+    }
+
+    /// Whether a new agent takes a line that is written now for one from the last access, [`STREAM_AGE`] ago.
+    fn is_dated_from_last_access(reader: &File, mut writer: impl io::Write) -> bool {
+        let start_time = SystemClock.get_monotonic_time();
+        writer.write_all(b"\n").unwrap();
+        reader.set_times(FileTimes::new().set_accessed(SystemTime::now() - STREAM_AGE)).unwrap();
+        add_stream(reader).find_loss_start().unwrap() <= start_time.saturating_sub(STREAM_AGE.as_nanos() as u64 / 2)
+    }
+
+    #[test]
+    fn ignores_the_times_that_a_new_socket_has_from_a_reused_inode() {
+        let [(old_reader, old_writer), (new_reader, new_writer)] = [(); 2].map(|()| {
+            let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+            (File::from(OwnedFd::from(reader)), writer)
+        });
+        add_stream(&old_reader);
+        new_reader.set_modified(old_reader.metadata().unwrap().modified().unwrap()).unwrap();
+        assert!(is_dated_from_last_access(&old_reader, &old_writer));
+        assert!(!is_dated_from_last_access(&new_reader, &new_writer));
+    }
+
+    #[test]
+    fn ignores_the_last_access_of_a_named_pipe_that_was_closed_since() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("events");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let open_pipe = || File::options().read(true).write(true).open(&path).unwrap();
+        for is_kept_open in [true, false] {
+            let _stream = is_kept_open.then_some(add_stream(&open_pipe()));
+            let pipe = open_pipe();
+            assert_eq!(is_dated_from_last_access(&pipe, &pipe), is_kept_open);
+        }
     }
 }

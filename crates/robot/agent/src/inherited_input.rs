@@ -1,0 +1,36 @@
+//! Finds out how long the bytes of an inherited pipe or socket can have waited for the agent's start.
+
+use std::fs::{File, FileTimes};
+use std::io;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::time::{Duration, SystemTime};
+
+use rustix::fs::{FsWord, fstatfs};
+use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
+
+/// The file system of anonymous pipes.
+const PIPEFS_MAGIC: FsWord = 0x5049_5045;
+/// Twice the default capacity of a pipe. The kernel resets it, and discards the content, when the last user closes it.
+const MARKED_PIPE_BYTES: usize = 128 << 10;
+
+/// Returns how old the unread input of `file` can be, and marks `file` so that the next agent recognizes it.
+pub(crate) fn find_input_age(file: &File) -> io::Result<Duration> {
+    let metadata = file.metadata()?;
+    let (empty_time, mark_result) = if metadata.file_type().is_socket() {
+        // A new socket can have the times of a closed one, but has a new inode number. So the mark is that number.
+        let (mark, now) = (SystemTime::UNIX_EPOCH + Duration::from_nanos(metadata.ino()), SystemTime::now());
+        let empty_time = if metadata.modified()? == mark { metadata.accessed()? } else { now };
+        (empty_time, file.set_times(FileTimes::new().set_accessed(now).set_modified(mark)))
+    } else if !metadata.file_type().is_fifo() {
+        return Ok(Duration::ZERO);
+    } else if fstatfs(file)?.f_type == PIPEFS_MAGIC || fcntl_getpipe_size(file)? >= MARKED_PIPE_BYTES {
+        (metadata.accessed()?, Ok(()))
+    } else {
+        // The access time of a named pipe outlasts its content, so only the last write shows a wait.
+        (metadata.modified()?, fcntl_setpipe_size(file, MARKED_PIPE_BYTES).map(drop).map_err(io::Error::from))
+    };
+    if let Err(error) = mark_result {
+        tracing::debug!(%error, "a later agent cannot tell how long input has waited in this stream");
+    }
+    Ok(empty_time.elapsed().unwrap_or_default())
+}

@@ -1,0 +1,13 @@
+# With a named pipe, each start made the time since the last run incomplete
+
+**Found by** an independent test of the clients and connectors, by a model.
+
+**Symptom.** The producer started with the agent, and nothing had waited. After a reboot, the previous run was incomplete too.
+
+**Cause.** The pipe's access time outlasts its content. An arrival at the monotonic time 0 then read as a loss older than the clock.
+
+**Fix.** The agent doubles the pipe's capacity, which the kernel resets together with the content. Without that mark, input dates from the
+last write. No arrival is before the time 1. The cost: if another process holds a pipe open that no agent has had, and its producer
+still writes at the agent's start, earlier lines are dated late. The kernel keeps no time of the first write.
+
+**Test.** `ignores_the_last_access_of_a_named_pipe_that_was_closed_since`.
