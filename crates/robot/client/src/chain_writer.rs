@@ -268,6 +268,7 @@ impl ChainWriter {
             latest,
             source: Some(event.source.unwrap_or_default()),
             is_late: is_late(earliest, now),
+            precedes_boot: is_late(earliest, now) && earliest < self.input_start_time,
         };
         let event =
             &event.omit_invalid_fields(omissions).inspect_err(|_| self.refuse_event(event, update, loss_age_ns))?;
@@ -306,7 +307,8 @@ impl ChainWriter {
     fn check_outdated_value(&mut self, event: &Event<'_>, update: Update<'_>) -> bool {
         let has_outdated_pose = event.pose.is_some() && self.newest_pose.add_update(update) != UpdateOrder::Newer;
         // Retained events of different sources do not replace each other.
-        let has_outdated_value = event.retained && self.newest_retained_event.add_update(update) == UpdateOrder::Older;
+        let has_outdated_value = event.retained
+            && (self.newest_retained_event.add_update(update) == UpdateOrder::Older || update.precedes_boot);
         update.is_late && (has_outdated_pose || has_outdated_value)
     }
 
@@ -325,7 +327,16 @@ impl ChainWriter {
             return token;
         };
         let own_zone = self.pending_zone.take().unwrap_or_else(|| self.head.zone.clone());
-        let token = self.append_event(&Event { zone: Some(&vehicle_zone), ..*event });
+        let token = self.append_event(&Event { zone: event.zone.or(Some(&vehicle_zone)), ..*event });
+        if event.zone.is_some_and(|zone| vehicle_zone != zone) {
+            self.append_event(&Event {
+                event_type: SystemEvent::Heartbeat.get_type(),
+                zone: Some(&vehicle_zone),
+                subjects: &event.subjects[..1],
+                observed: true,
+                ..Event::default()
+            });
+        }
         let has_left_zone = !own_zone.is_empty() && own_zone != vehicle_zone;
         self.pending_zone = Some(own_zone);
         if has_left_zone {
@@ -435,8 +446,8 @@ impl ChainWriter {
     /// gets none of its own in time.
     pub fn inherit_clock(&mut self, clock: &ClockFile) {
         self.unstated_first_boot = Some(clock.first_boot).filter(|&first_boot| first_boot < self.boot);
-        // A pipe can outlive a boot, but not the monotonic clock.
-        self.input_start_time = self.unstated_first_boot.map_or(0, |_| self.previous_boot_end_time);
+        // A pipe can outlive a boot, but not the monotonic clock. The time 0 means an event that is older than the clock.
+        self.input_start_time = self.unstated_first_boot.map_or(1, |_| self.previous_boot_end_time);
         self.inherited_anchor =
             clock.anchor.map(|anchor| (anchor, self.head.monotonic_time + INHERITED_ANCHOR_DELAY_NS));
     }
@@ -488,7 +499,13 @@ impl ChainWriter {
     pub fn count_refusals(&mut self, count: u64, age_ns: u64) {
         if (count, age_ns) != (0, 0) {
             let latest = self.clock.get_monotonic_time();
-            let update = Update { earliest: latest.saturating_sub(age_ns), latest, source: None, is_late: false };
+            let update = Update {
+                earliest: latest.saturating_sub(age_ns),
+                latest,
+                source: None,
+                is_late: false,
+                precedes_boot: false,
+            };
             let own_zone = (self.pending_zone.insert(Name::default()), &mut self.newest_zone);
             for (zone, newest) in self.vehicle_zones.values_mut().map(|it| (&mut it.0, &mut it.1)).chain([own_zone]) {
                 zone.clear();

@@ -14,6 +14,8 @@ pub(crate) struct Update<'a> {
     pub source: Option<&'a str>,
     /// Whether it can be older than [`crate::MAX_EVENT_DELAY`].
     pub is_late: bool,
+    /// Whether it is late, and can be older than an entry of an earlier boot, whose updates' times are unknown.
+    pub precedes_boot: bool,
 }
 
 /// How an update relates to all that arrived before it.
@@ -52,7 +54,7 @@ impl NewestUpdate {
             return UpdateOrder::Older;
         }
         let is_same_source = self.source.as_deref() == update.source;
-        let is_unordered = update.is_late && update.earliest < self.latest && !is_same_source;
+        let is_unordered = update.precedes_boot || (update.is_late && update.earliest < self.latest && !is_same_source);
         (self.earliest, self.latest) = (self.earliest.max(update.earliest), self.latest.max(update.latest));
         if !is_same_source {
             self.source = update.source.filter(|_| !is_unordered).map(Name::from);

@@ -219,6 +219,39 @@ async fn keeps_the_newest_zone_whichever_event_arrives_last() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn records_the_outdated_zone_of_a_vehicle_for_its_own_entry_only() {
+    for (age, expected) in [
+        (SECOND / 4, &["seen aisle", "seen dock", "cbb.heartbeat aisle", "seen aisle"][..]),
+        (Duration::ZERO, &["seen aisle", "seen dock", "seen dock"]),
+    ] {
+        let entries = list_recorded_entries(async |robot| {
+            let seen = Event { event_type: "seen", observed: true, subjects: &["forklift".into()], ..Event::default() };
+            robot.record(&Event { zone: Some("aisle"), ..seen }).unwrap();
+            robot.record(&Event { zone: Some("dock"), age, ..seen }).unwrap();
+            robot.record(&seen).unwrap();
+        });
+        assert_eq!(entries.await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn trusts_no_zone_pose_or_retained_value_that_is_older_than_the_previous_boot() {
+    let pose = Some(Pose::from_metres(1.0, 2.0, 0.0).unwrap());
+    let zoned_event = Event { zone: Some("aisle"), ..create_event(b"") };
+    for (event, expected) in [
+        (zoned_event, ["cbb.heartbeat", "pose aisle"]),
+        (Event { observed: true, subjects: &["forklift".into()], ..zoned_event }, ["cbb.heartbeat", "pose aisle"]),
+        (Event { pose, ..create_event(b"") }, ["cbb.overflow", "pose"]),
+        (Event { retained: true, ..create_event(b"") }, ["cbb.overflow", "pose"]),
+    ] {
+        for (age, expected) in [30 * SECOND, 10 * SECOND].into_iter().zip(expected) {
+            let entries = list_recorded_entries(async |robot| _ = robot.record(&Event { age, ..event }).unwrap());
+            assert_eq!(entries.await.last().unwrap(), expected, "age={age:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn keeps_no_zone_that_a_dropped_event_can_have_replaced() {
     let entries = list_recorded_entries(async |robot| {
         let seen = Event { event_type: "seen", observed: true, subjects: &["forklift".into()], ..Event::default() };
