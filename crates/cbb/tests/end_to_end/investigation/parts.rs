@@ -7,9 +7,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use axum::body::Body;
 use bytes::Bytes;
 use cbb_api::parts::*;
-use cbb_api::query::{EXPORT_PATH, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, SelectionRequest};
+use cbb_api::query::{
+    BUNDLE_VERSION_HEADER, EXPORT_PATH, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, SelectionRequest,
+};
 use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request};
-use cbb_evidence::{Answer, DecodeOptions, Threads, TrustRoot, verify_bundle};
+use cbb_evidence::{Answer, BundleVersion, DecodeOptions, Threads, TrustRoot, verify_bundle};
 use cbb_http::HttpError;
 use cbb_retrieval::{QueryReply, build_plan_request, fetch_answer, fetch_bundle, start_export, start_query};
 use futures::{StreamExt, stream};
@@ -208,7 +210,10 @@ async fn start_cutting_proxy(cluster: &TestCluster, remaining_cuts: Arc<AtomicUs
         let chunks = [prefix.clone(), section.clone(), prefix, section.slice(..10)];
         Ok(Body::from_stream(stream::iter(chunks.map(Ok::<_, ApiError>))))
     };
-    let router = axum::Router::new().fallback(forward);
+    let add_version = async |response: axum::response::Response| {
+        ([(BUNDLE_VERSION_HEADER, u8::from(BundleVersion::default()).to_string())], response)
+    };
+    let router = axum::Router::new().fallback(forward).layer(axum::middleware::map_response(add_version));
     let endpoints = vec![start_mock_server(|_| router.clone()).await, start_mock_server(|_| router).await];
     let config = ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
     Client::new(&ClientConfig { endpoints, ..config }).unwrap()
