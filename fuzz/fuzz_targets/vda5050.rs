@@ -43,7 +43,8 @@ fn check_input(input: &[u8]) -> Option<()> {
     let (mut mapper, mut result) = (MessageMapper::default(), None);
     for [topic, payload] in split_parts(input).as_chunks().0 {
         let (topic, is_retained) = (str::from_utf8(topic).ok()?, payload.len() % 7 == 0);
-        let message = MqttMessage { topic, payload, is_retained, received_at: Instant::now() };
+        let message =
+            MqttMessage { topic, payload, is_retained, sent_after: Instant::now(), received_at: Instant::now() };
         let outcome = mapper.map_message(message, &mut ValidatingSink);
         result = result.or(outcome.ok());
     }

@@ -304,6 +304,29 @@ def test_offline_from_an_earlier_subscription_hides_no_last_will(
     wait_until_covered(fleet, port)
 
 
+# It passes if the burst lasts until a probe, as on a loaded machine.
+@pytest.mark.xfail(reason="MQTT does not report a drop", raises=pytest.fail.Exception, strict=False)
+def test_known_issue_brief_congestion_drops_messages_without_header_id(fleet: Fleet) -> None:
+    port, topic, message_count = find_free_port(), b"uagv/v2/acme/7/visualization", 8000
+    start_broker(fleet, port)
+    bridge = start_bridge(fleet, port)
+    body = bytes([0, len(topic)]) + topic + b"{}".ljust(1500)
+    packet = bytes([0x30, len(body) & 127 | 128, len(body) >> 7]) + body
+    with socket.create_connection(("127.0.0.1", port)) as connection:
+        stream = connection.makefile("rb")
+        connection.sendall(b"\x10\x0d\0\4MQTT\4\2\0\0\0\1v")
+        read_packet(stream)
+        fleet.start = wait_until_covered(fleet, port)
+        with pause_process(bridge):
+            connection.sendall(packet * message_count + b"\xc0\0")  # It ends with a PINGREQ.
+            read_packet(stream)
+    wait_until_covered(fleet, port)
+    fleet.end = wait_until_covered(fleet, port)
+    recorded_count = sum(it["type"] == "vda5050.visualization" for it in fleet.list_events())
+    if recorded_count < message_count and cbb.Client().run_query(fleet.create_selection()).covered:
+        pytest.fail(f"the bridge is covered with recorded_count={recorded_count}")
+
+
 def read_packet(stream: BinaryIO) -> tuple[int, bytes]:
     """Return the type and the body of an MQTT packet of under 128 bytes."""
     header, length = stream.read(2)
@@ -311,6 +334,7 @@ def read_packet(stream: BinaryIO) -> tuple[int, bytes]:
 
 
 def test_bridge_is_covered_again_after_the_broker_dropped_responses(fleet: Fleet) -> None:
+    drop_requested, drop_times = threading.Event(), []
     connect, subscribe, unsubscribe, ping = 1, 8, 10, 12
     topic, requested_qos = b"uagv/v2/acme/7/state", []
 
@@ -326,6 +350,9 @@ def test_bridge_is_covered_again_after_the_broker_dropped_responses(fleet: Fleet
                     connection.sendall(b"\x90\x04" + body[:2] + b"\0\0")
                 elif packet_type == ping:
                     connection.sendall(b"\xd0\0")
+                elif packet_type == unsubscribe and drop_requested.is_set():
+                    drop_requested.clear()
+                    drop_times.append(datetime.now(UTC))
                 elif packet_type == unsubscribe and index > 20:
                     state = bytes([0x30, len(topic) + 4, 0, len(topic)]) + topic + b"{}"
                     connection.sendall(b"\xb0\x02" + body[:2] + state)
@@ -335,5 +362,9 @@ def test_bridge_is_covered_again_after_the_broker_dropped_responses(fleet: Fleet
         start_bridge(fleet, listener.getsockname()[1])
         wait_for_events(fleet, "vda5050.state", 1)
         wait_until("the bridge is covered", lambda: not list_present_reasons(fleet))
+        drop_requested.set()
+        (instant,) = wait_until("one response is dropped", lambda: drop_times)
+        wait_until("the congestion is declared", lambda: has_overflow(fleet, instant))
+        wait_until("the bridge is covered again", lambda: not list_present_reasons(fleet))
     # With a higher one, a broker's queue of unacknowledged messages hides their delay.
     assert requested_qos == [0]

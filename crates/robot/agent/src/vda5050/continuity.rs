@@ -20,7 +20,8 @@ const MAX_CLOCK_RATE_RATIO: f64 = 1.001;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct LastHeader<Time> {
     header_id: u32,
-    arrival: Time,
+    /// Its successors can have been dropped while it waited in a queue.
+    sent_after: Time,
     /// It is from a checkpoint, so the bridge may have recorded later messages.
     #[serde(skip)]
     is_restored: bool,
@@ -65,8 +66,8 @@ impl Default for Continuity {
 impl<Time: Copy> Continuity<Time> {
     /// Returns a copy for or from a checkpoint.
     pub fn convert_times<Other>(&self, convert: impl Fn(Time) -> Other) -> Continuity<Other> {
-        let headers = self.headers.iter().map(|(name, &LastHeader { header_id, arrival, .. })| {
-            (name.clone(), LastHeader { header_id, arrival: convert(arrival), is_restored: true })
+        let headers = self.headers.iter().map(|(name, &LastHeader { header_id, sent_after, .. })| {
+            (name.clone(), LastHeader { header_id, sent_after: convert(sent_after), is_restored: true })
         });
         Continuity {
             headers: headers.collect(),
@@ -166,7 +167,7 @@ impl Continuity {
         &mut self,
         name: &str,
         header_id: Option<u32>,
-        arrival: Instant,
+        sent_after: Instant,
         template: &Event<'_>,
         sink: &mut dyn EventSink,
     ) {
@@ -175,17 +176,17 @@ impl Continuity {
             self.headers.get_mut(name).into_iter().for_each(|it| it.header_id = it.header_id.wrapping_add(1));
             return;
         };
-        let Some(previous) = self.headers.insert(name.into(), LastHeader { header_id, arrival, is_restored: false })
+        let Some(previous) = self.headers.insert(name.into(), LastHeader { header_id, sent_after, is_restored: false })
         else {
             return;
         };
         let previous_id = previous.header_id;
         let (event_type, details) = match header_id.checked_sub(previous_id) {
             Some(0 | 1) => return,
-            Some(_) if previous.is_restored => return sink.report_loss(0, previous.arrival),
+            Some(_) if previous.is_restored => return sink.report_loss(0, previous.sent_after),
             Some(distance) => {
                 let (first_id, last_id, count) = (previous_id + 1, header_id - 1, distance - 1);
-                sink.report_loss(count.into(), previous.arrival);
+                sink.report_loss(count.into(), previous.sent_after);
                 (
                     "vda5050.dropped",
                     json!({"topic": name, "firstHeaderId": first_id, "lastHeaderId": last_id, "count": count}),
@@ -195,7 +196,7 @@ impl Continuity {
             None => {
                 // A sender starts at 0 or 1.
                 if header_id > 1 {
-                    sink.report_loss(0, previous.arrival);
+                    sink.report_loss(0, previous.sent_after);
                 }
                 ("vda5050.header_reset", json!({"topic": name, "previousHeaderId": previous_id, "headerId": header_id}))
             }

@@ -48,6 +48,8 @@ pub struct MqttMessage<'a> {
     pub payload: &'a [u8],
     /// The broker stored it before the bridge subscribed, so its age is unknown.
     pub is_retained: bool,
+    /// The broker queued it for the bridge after this time.
+    pub sent_after: Instant,
     /// When the bridge received it.
     pub received_at: Instant,
 }
@@ -246,7 +248,7 @@ impl MessageMapper {
         // The broker sends `connection` as a last will, with an outdated `headerId`.
         if name != "connection" {
             let header_id = read_integer(&document["headerId"]);
-            vehicle.continuity.check_header_id(name, header_id, message.received_at, event, sink);
+            vehicle.continuity.check_header_id(name, header_id, message.sent_after, event, sink);
         }
         let event = Event { event_type: &format!("vda5050.{name}"), pose: read_pose(&document), ..*event };
         if name == "state" {

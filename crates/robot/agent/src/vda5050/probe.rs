@@ -50,11 +50,11 @@ impl DelayProbe {
         self.unanswered.extend(self.unsent_times.pop_front().map(|time| (packet_id, time)));
     }
 
-    /// A congested broker can have dropped the responses to earlier requests.
-    pub fn handle_response(&mut self, packet_id: u16) {
-        if let Some(index) = self.unanswered.iter().position(|(id, _)| *id == packet_id) {
-            self.confirmed_time = self.unanswered[index].1;
-            self.unanswered.drain(..=index);
-        }
+    /// Returns since when the broker can have dropped messages, if it has dropped the response to an earlier request.
+    pub fn handle_response(&mut self, packet_id: u16) -> Option<Instant> {
+        let index = self.unanswered.iter().position(|(id, _)| *id == packet_id)?;
+        let previous_time = std::mem::replace(&mut self.confirmed_time, self.unanswered[index].1);
+        self.unanswered.drain(..=index);
+        (index > 0).then_some(previous_time)
     }
 }

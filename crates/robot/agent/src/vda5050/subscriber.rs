@@ -111,7 +111,8 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
         let broker_state = match result {
             Ok(rumqttc::Event::Incoming(Packet::Publish(message))) => {
                 let (topic, payload, is_retained) = (&message.topic, &message.payload, message.retain);
-                let message = MqttMessage { topic, payload, is_retained, received_at: Instant::now() };
+                let (sent_after, received_at) = (sink.probe.confirmed_time, Instant::now());
+                let message = MqttMessage { topic, payload, is_retained, sent_after, received_at };
                 if let Err(error) = state.mapper.map_message(message, &mut sink) {
                     tracing::warn!(?topic, %error, "recorded a message as vda5050.invalid");
                 }
@@ -141,7 +142,10 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
                 continue;
             }
             Ok(rumqttc::Event::Incoming(Packet::UnsubAck(response))) if is_subscribed => {
-                sink.probe.handle_response(response.pkid);
+                if let Some(start_time) = sink.probe.handle_response(response.pkid) {
+                    tracing::warn!("the broker has dropped packets; raise its limit of queued messages");
+                    sink.report_loss(0, start_time);
+                }
                 state.save_periodically();
                 match state.mapper.find_silent_vehicle(Instant::now()) {
                     Some((vehicle, since)) if silence.as_ref().is_none_or(|(known_since, _)| *known_since != since) => {

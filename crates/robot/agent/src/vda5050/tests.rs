@@ -54,7 +54,8 @@ impl Fixture {
 
     fn send_message(&mut self, topic: &str, payload: &str, is_retained: bool) {
         let received_at = self.get_time(self.elapsed_seconds);
-        let message = MqttMessage { topic, payload: payload.as_bytes(), is_retained, received_at };
+        let message =
+            MqttMessage { topic, payload: payload.as_bytes(), is_retained, sent_after: received_at, received_at };
         let _ = self.mapper.map_message(message, &mut self.output);
         self.elapsed_seconds += 1;
     }
@@ -105,6 +106,16 @@ fn reports_skipped_header_ids_as_lost_since_the_previous_message_of_their_topic(
         ]
     );
     assert_eq!(list_lines(&[create_order(9), create_order(4)])[1], "loss count=0 since=0");
+}
+
+#[test]
+fn reports_a_skip_from_before_the_previous_message_waited_in_a_queue() {
+    let mut fixture = Fixture { elapsed_seconds: 9, ..Fixture::new(&[]) };
+    let (topic, sent_after, received_at) = ("uagv/v2/acme/7/order", fixture.get_time(1), fixture.get_time(2));
+    let message = MqttMessage { topic, payload: br#"{"headerId": 1}"#, is_retained: false, sent_after, received_at };
+    fixture.mapper.map_message(message, &mut fixture.output).unwrap();
+    fixture.send_message(topic, r#"{"headerId": 3}"#, false);
+    assert_eq!(fixture.output.lines, ["order", "loss count=1 since=1", "dropped", "order"]);
 }
 
 #[test]
@@ -267,6 +278,30 @@ fn reports_a_state_that_is_later_than_the_vehicles_earlier_ones() {
         fixture.output.lines.retain(|line| line.starts_with("loss"));
         assert_eq!(fixture.output.lines, expected, "{messages:?}");
     }
+}
+
+/// Returns whether the state of `checked_second` is declared, if each one from second 3 on seems 0.8 s late.
+/// A step of the vehicle's clock and a lasting delay both give these messages.
+fn is_steady_delay_declared(checked_second: u64) -> bool {
+    let mut fixture = Fixture::new(&[]);
+    for second in 0..=checked_second {
+        let timestamp = format!("2027-01-08T14:02:{second:02}.{}Z", if second < 3 { 9 } else { 1 });
+        fixture.output.lines.clear();
+        fixture.send_message("uagv/v2/acme/7/state", &json!({"timestamp": timestamp}).to_string(), false);
+    }
+    fixture.output.lines[0].starts_with("loss")
+}
+
+#[test]
+#[should_panic(expected = "a clock step is declared")]
+fn known_issue_step_of_a_vehicles_clock_is_declared_as_a_delay() {
+    assert!(!is_steady_delay_declared(20), "a clock step is declared");
+}
+
+#[test]
+#[should_panic(expected = "a lasting delay is covered")]
+fn known_issue_lasting_delay_counts_as_a_step_of_the_vehicles_clock() {
+    assert!(is_steady_delay_declared(50), "a lasting delay is covered");
 }
 
 #[test]
