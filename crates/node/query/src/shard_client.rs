@@ -145,10 +145,10 @@ impl ShardClient {
         {
             return Err(QueryError::Overloaded(format!("other queries take all reads of node {node}; retry")));
         }
-        let now = self.cluster.platform.clock.get_wall_time();
         let complete_since = find_intact_duration(shard, &responses)
             .filter(|_| !is_quorum)
-            .map(|duration| now.saturating_sub(duration.saturating_sub(CLOCK_MARGIN).as_nanos() as i64));
+            .zip(self.cluster.platform.clock.get_upper_bound())
+            .map(|(duration, now)| now.saturating_sub(duration.saturating_sub(CLOCK_MARGIN).as_nanos() as i64));
         let replies = responses.into_iter().filter_map(|(node, response)| match response {
             ShardResponse::Answered { reply, .. } => Some((node, reply)),
             _ => None,

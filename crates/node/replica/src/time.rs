@@ -89,7 +89,11 @@ impl NodeClock {
 
     /// Returns a time that has certainly passed, if the time has been confirmed since the start.
     pub fn get_lower_bound(&self) -> Option<Timestamp> {
-        self.confirmation.read().map(|confirmation| confirmation.advance(self.get_monotonic_time()).earliest)
+        self.get_interval().map(|interval| interval.earliest)
+    }
+
+    fn get_interval(&self) -> Option<TimeInterval> {
+        self.confirmation.read().map(|confirmation| confirmation.advance(self.get_monotonic_time()))
     }
 }
 
@@ -101,8 +105,12 @@ impl Clock for NodeClock {
     /// Returns the machine's time unless the last confirmation, of any age, contradicts it.
     fn get_wall_time(&self) -> Timestamp {
         let machine_time = self.machine.get_wall_time();
-        let interval = self.confirmation.read().map(|confirmation| confirmation.advance(self.get_monotonic_time()));
+        let interval = self.get_interval();
         interval.filter(|it| !it.contains(machine_time)).map_or(machine_time, |it| it.earliest.midpoint(it.latest))
+    }
+
+    fn get_upper_bound(&self) -> Option<Timestamp> {
+        self.get_interval().map(|interval| interval.latest)
     }
 
     fn read_monotonic_clock_id(&self) -> Option<String> {

@@ -12,6 +12,11 @@ pub trait Clock: Send + Sync {
     /// Returns what the machine believes to be the time since 1970.
     fn get_wall_time(&self) -> i64;
 
+    /// Returns a time that has certainly not passed, if a second clock has confirmed this one.
+    fn get_upper_bound(&self) -> Option<i64> {
+        None
+    }
+
     /// Returns a name of the monotonic clock's origin, if it has one. Readings of clocks with the
     /// same id are comparable, also across processes.
     fn read_monotonic_clock_id(&self) -> Option<String> {

@@ -1,11 +1,15 @@
 //! Planned and unplanned restarts, new disks and new keys.
 
+use cbb_fleet_simulator::NodeFaults;
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use super::list_nodes;
 use super::workload::{Workload, query_site};
-use crate::harness::{TestCluster, list_field};
-use crate::robot_session::run_query;
+use crate::harness::{TestCluster, list_field, wait_until};
+use crate::investigation::start_with_robots;
+use crate::node_faults::{FAULT_SETTING, set_faults};
+use crate::robot_session::{RunningAgent, run_query};
 
 #[tokio::test]
 async fn rolling_restart_under_load_fails_no_query() {
@@ -95,10 +99,10 @@ async fn four_nodes_keep_recording_when_a_voter_restarts_beside_a_dead_one() {
     cluster.nodes.start_node(restarted).await.unwrap();
     workload.wait_for_progress().await;
     // The restarted node vouches for what it has confirmed since its start, and for nothing earlier.
-    let answer = crate::harness::wait_until("a window after the restart is covered", async || {
+    let answer = wait_until("a window after the restart is covered", async || {
         let from = jiff::Timestamp::now() - jiff::SignedDuration::from_secs(3);
         let answer = run_query(&cluster, &format!("--site plant --from {from} --to {from}")).await;
-        (answer["covered"] == serde_json::json!(["cart-0"]) && from > restart_time).then_some(answer)
+        (answer["covered"] == json!(["cart-0"]) && from > restart_time).then_some(answer)
     })
     .await;
     assert_eq!(answer["fork_absence_confirmed"], false);
@@ -108,6 +112,26 @@ async fn four_nodes_keep_recording_when_a_voter_restarts_beside_a_dead_one() {
     cluster.nodes.start_node(dead).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();
     workload.finish(&cluster).await;
+}
+
+#[tokio::test]
+async fn node_with_an_unconfirmed_clock_vouches_for_no_window_before_its_start() {
+    let cluster = start_with_robots(FAULT_SETTING, &["cart"]).await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "drive"})).await;
+    let (client, time) = (cluster.nodes.client().with_single_endpoint(0), jiff::Timestamp::now());
+    let request = json!({"selection": {"site": "plant", "from": time, "to": time}, "format": "json"});
+    let fetch_answer = async || {
+        wait_until("the node answers", async || client.post_json::<Value>("/v1/query", &request).await.ok()).await
+    };
+    wait_until("the window is covered", async || (fetch_answer().await["covered"][0] == "cart").then_some(())).await;
+    agent.finish().await;
+    cluster.nodes.kill_node(2).await.unwrap();
+    cluster.nodes.kill_node(0).await.unwrap();
+    set_faults(&cluster, 0, NodeFaults { clock_offset_ns: -3_600_000_000_000, ..NodeFaults::default() });
+    cluster.nodes.start_node(0).await.unwrap();
+    let answer = fetch_answer().await;
+    assert!(list_field(&answer["incomplete"], "reason").contains(&"replicas_unavailable"), "{answer}");
 }
 
 #[tokio::test]
@@ -166,9 +190,9 @@ async fn start_outdated_nodes(has_old_identity: bool) -> TestCluster {
     // The third node learns neither of the fourth nor of the move to it.
     cluster.nodes.kill_node(2).await.unwrap();
     cluster.nodes.add_node().await.unwrap();
-    crate::harness::wait_until("the shard has moved", async || {
+    wait_until("the shard has moved", async || {
         let shard = super::list_shards(&cluster).await.remove(0);
-        (shard["replicas"].to_string().contains("node-4") && shard["copying"] == serde_json::json!([])).then_some(())
+        (shard["replicas"].to_string().contains("node-4") && shard["copying"] == json!([])).then_some(())
     })
     .await;
     cluster.nodes.stop().await.unwrap();
