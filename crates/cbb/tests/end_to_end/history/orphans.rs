@@ -32,6 +32,7 @@ async fn object_of_a_killed_pass_is_deleted_after_a_day_and_a_committed_one_is_k
     let remaining = find_objects(&bucket, "/objects/").await;
     deleted.retain(|path| !remaining.contains(path));
     assert_eq!(deleted, orphans);
+    assert_eq!(find_objects(&bucket, orphans[0].filename().unwrap()).await, []);
     assert_eq!(find_objects(&bucket, "/uploads/").await, []);
     incident.assert_unchanged(&cluster).await;
     assert!(cluster.run("scrub").await.assert_success().stdout.contains(" 0 damaged"));
