@@ -5,7 +5,7 @@ use cbb_api::query::{SEARCH_PATH, SearchRequest, SearchResponse, SelectionReques
 use cbb_http::search::convert_search;
 use jiff::{SignedDuration, Timestamp};
 
-use super::event_list::EventListReader;
+use super::event_list::{EventListReader, Header};
 use super::query::offline::{self, BundleArguments};
 use super::query::table::EventTable;
 use crate::context::Context;
@@ -64,6 +64,13 @@ pub struct Arguments {
     selection: SelectionArguments,
 }
 
+/// Returns whether `response` lacks replicas or a confirmed registry.
+fn is_degraded(response: &SearchResponse) -> bool {
+    let robots = &response.possibly_incomplete;
+    robots.iter().any(|robot| robot.reason == cbb_evidence::Reason::ReplicasUnavailable.as_str())
+        || (response.incomplete && robots.is_empty() && !response.timed_out)
+}
+
 /// Runs the command.
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let Arguments { text, fields, urgent, newest_first, limit, count, count_by, timeout_seconds, .. } = arguments;
@@ -86,8 +93,11 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         progress.set_position(percent);
     };
     let count_by = request.count_by.clone().unwrap_or_default();
-    let write_list = async |mut reader: EventListReader, stdout: &mut Destination| {
+    let read_header = async |mut reader: EventListReader| {
         let header = reader.read_header(show_progress).await?;
+        anyhow::Ok((reader, header))
+    };
+    let write_list = async |(reader, header): (EventListReader, Header), stdout: &mut Destination| {
         progress.finish_and_clear();
         let response: SearchResponse = header.parse_fields()?;
         warn_of_unknown_types(response.unknown_types.clone());
@@ -114,13 +124,22 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             selection.near = selection.near.filter(|_| arguments.selection.near.is_some());
             let search = convert_search(&request, vec![selection]).map_err(BadInput::new)?;
             let list = search.answer_from(&answer).map_err(BadInput::new)?;
-            write_list(EventListReader::from_answer(answer, list), &mut stdout).await?
+            write_list(read_header(EventListReader::from_answer(answer, list)).await?, &mut stdout).await?
         }
         None => {
             request.selection = add_defaults(arguments.selection).to_request()?;
-            let (client, request) = (context.create_client()?, Request::post(SEARCH_PATH, &request));
-            let download =
-                async |stdout: &mut _| write_list(EventListReader::fetch(&client, &request).await?, stdout).await;
+            let client = context.create_client()?;
+            let fetch_list = async |request: &SearchRequest| {
+                read_header(EventListReader::fetch(&client, &Request::post(SEARCH_PATH, request)).await?).await
+            };
+            let download = async |stdout: &mut _| {
+                let mut list = fetch_list(&request).await?;
+                // Progress lines precede the answer, so their response lacks the header that makes a client fail over.
+                if request.progress && is_degraded(&list.1.parse_fields()?) {
+                    list = fetch_list(&SearchRequest { progress: false, ..request.clone() }).await?;
+                }
+                write_list(list, stdout).await
+            };
             stdout.write_with_failover(&client, download).await?
         }
     };

@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use cbb_api::access::Permission;
+use cbb_api::degradation::Degradation;
 use cbb_api::query::{AncestorsResponse, DEFAULT_ANCESTOR_LIMIT, ExplainRequest, RelationResponse};
 use cbb_api::window::parse_instant;
 use cbb_query::{AncestorOptions, Horizon, QueryError, Question, Subject};
@@ -128,5 +129,8 @@ async fn explain_events(
 
 pub(crate) fn respond_with_events(result: cbb_query::QueryResult, list: cbb_query::EventList) -> Response {
     let headers = crate::query::describe_result(&result);
-    ([(CONTENT_TYPE, "application/json")], headers, Body::from_stream(result.into_event_list(list))).into_response()
+    let registry_version = result.get_answer().get_summary().registry_version;
+    let degradation = list.lacks_replicas.then(|| Degradation { has_quorum: false, registry_version }.to_headers());
+    ([(CONTENT_TYPE, "application/json")], headers, degradation, Body::from_stream(result.into_event_list(list)))
+        .into_response()
 }

@@ -11,11 +11,18 @@ pub struct EventList {
     /// The name of the field that lists `ids`.
     pub(crate) key: &'static str,
     pub(crate) ids: Vec<EventId>,
+    /// Whether a search lacked replicas, which another node may reach.
+    pub lacks_replicas: bool,
 }
 
 impl EventList {
     pub(crate) fn new(fields: &impl Serialize, key: &'static str, ids: Vec<EventId>) -> Self {
-        Self { fields: serde_json::to_string(fields).expect("the fields have string keys"), key, ids }
+        Self {
+            fields: serde_json::to_string(fields).expect("the fields have string keys"),
+            key,
+            ids,
+            lacks_replicas: false,
+        }
     }
 
     /// Returns the document up to its first event.

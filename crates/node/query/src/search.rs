@@ -264,6 +264,11 @@ impl Search {
         }
         fields.sites = self.selections.iter().map(|selection| selection.site.clone()).collect();
         fields.event_sites = matches.iter().map(|(_, site)| (*site).to_owned()).collect();
-        EventList::new(&fields, "events", matches.iter().map(|(event, _)| event.id()).collect())
+        let lacks_replicas =
+            fields.possibly_incomplete.iter().any(|it| it.reason == Reason::ReplicasUnavailable.as_str());
+        EventList {
+            lacks_replicas,
+            ..EventList::new(&fields, "events", matches.iter().map(|(event, _)| event.id()).collect())
+        }
     }
 }

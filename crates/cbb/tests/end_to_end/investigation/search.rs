@@ -5,6 +5,7 @@ use serde_json::json;
 
 use super::*;
 use crate::http::{get_loopback_address, read_administrator_token, send_request};
+use crate::node_faults::{FAULT_SETTING, cut_links};
 
 #[tokio::test]
 async fn finds_events_by_each_condition_online_and_offline() {
@@ -106,6 +107,22 @@ async fn searches_and_counts_in_every_permitted_site() {
     assert_eq!(parts.pop().unwrap()["total_count"], 12_003);
     let percentages = Vec::from_iter(parts.iter().map(|line| line["progress"].as_u64().unwrap()));
     assert!(percentages.is_sorted() && percentages.last() == Some(&100), "{text}");
+}
+
+#[tokio::test]
+async fn search_on_a_terminal_fails_over_from_an_isolated_node() {
+    let cluster = start_with_robots(FAULT_SETTING, &["cart"]).await;
+    cut_links(&cluster, 0, &[1, 2]);
+    let start = Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "collision"})).await;
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    let command_line = format!("'{}' search {selection} --format json >found.json", env!("CARGO_BIN_EXE_cbb"));
+    let mut terminal = tokio::process::Command::new("script");
+    terminal.args(["--return", "--command", &command_line]).current_dir(cluster.get_path(""));
+    let output = terminal.envs([("CBB_CONFIG", "cluster/client.toml"), ("TERM", "xterm")]).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let found: Value = serde_json::from_slice(&std::fs::read(cluster.get_path("found.json")).unwrap()).unwrap();
+    assert_eq!((list_types(&found["events"]), &found["possibly_incomplete"]), (vec!["collision".into()], &json!([])));
 }
 
 #[tokio::test]
