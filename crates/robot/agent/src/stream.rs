@@ -50,7 +50,7 @@ impl StreamMonitor {
     }
 
     /// Adds a stream that had no input at the monotonic time `empty_time`.
-    pub(crate) fn add_stream(&self, descriptor: OwnedFd, empty_time: u64) -> io::Result<Arc<InputStream>> {
+    pub fn add_stream(&self, descriptor: OwnedFd, empty_time: u64) -> io::Result<Arc<InputStream>> {
         let file = File::from(descriptor);
         let metadata = file.metadata()?;
         let log = Mutex::new(ArrivalLog { sample_time: empty_time, ..ArrivalLog::default() });
