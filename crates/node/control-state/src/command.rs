@@ -97,6 +97,11 @@ pub enum Command {
     CompleteRestoration { time: i64 },
     /// Revokes every key of `robot` and adds `public_key`, unless the robot has that key already.
     ReplaceRobotKeys { robot: RobotId, public_key: PublicKey, time: i64 },
+    /// As `CreateSite`, under the unused `id` that the site had before a restore, by which the log knows its rosters.
+    RecoverSite { id: SiteId, site: NewSite },
+    /// Registers a shard as it was before a restore. It has no effect once the restoration is complete, or if the
+    /// shard conflicts with this state.
+    RecoverShard(Box<ShardRecovery>),
 }
 
 impl Command {
@@ -105,6 +110,7 @@ impl Command {
         matches!(
             self,
             Self::CreateSite(_)
+                | Self::RecoverSite { .. }
                 | Self::UpdateSite(_)
                 | Self::EnrollRobot(_)
                 | Self::RecoverRobots { .. }

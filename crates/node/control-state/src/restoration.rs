@@ -80,4 +80,9 @@ impl ControlState {
         };
         first_id + row_count as u32 + 1
     }
+
+    /// As [`Self::get_next_id`], for a table with recovered rows, which can have any id.
+    pub(crate) fn find_unused_id(&self, row_count: usize, is_used: impl Fn(u32) -> bool) -> u32 {
+        (self.get_next_id(row_count)..).find(|id| !is_used(*id)).expect("the range has no end")
+    }
 }

@@ -370,9 +370,7 @@ impl Robots {
 
 impl ControlState {
     pub(crate) fn get_next_robot_id(&self) -> RobotId {
-        // A recovered robot can have any id.
-        let mut ids = (self.get_next_id(self.robots.by_id.len())..).map(RobotId);
-        ids.find(|id| self.robots.get(*id).is_none()).expect("the range has no end")
+        RobotId(self.find_unused_id(self.robots.by_id.len(), |id| self.robots.get(RobotId(id)).is_some()))
     }
 
     /// Whether another robot has the id, the name, a key or a chain of `robot`.
@@ -388,10 +386,11 @@ impl ControlState {
         robots.iter().for_each(|robot| self.robots.insert(robot.clone()));
         let Some(first) = robots.first() else { return Ok(()) };
         let site = first.get_site().ok_or_else(|| CommandError::invalid("robot", "it has no site"))?;
-        let shard = match self.shards.get(first.shard) {
-            Some(shard) => shard.id,
-            None => self.create_recovered_shard(site, &sets)?,
-        };
+        let mut shard = first.shard;
+        if self.shards.get(shard).is_none() {
+            shard = self.get_next_shard_id();
+            self.create_recovered_shard(shard, site, None, self.get_next_robot_id(), &sets)?;
+        }
         robots.iter().try_for_each(|robot| self.robots.set_shard(robot.id, shard))?;
         self.shards.change_load(shard, 0, robots.iter().map(Robot::get_active_load).sum())
     }

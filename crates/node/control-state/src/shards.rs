@@ -8,7 +8,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::index::MultiIndex;
-use crate::{CommandError, ControlState};
+use crate::{CommandError, ControlState, History};
 
 /// The number of replicas of a shard.
 pub const REPLICA_COUNT: usize = 3;
@@ -42,6 +42,22 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// Returns a shard without robots or data that is created at `version`.
+    fn new(id: ShardId, site: SiteId, replicas: ReplicaSet, recorder_robot: RobotId, version: u64) -> Self {
+        Self {
+            id,
+            site,
+            epoch: version,
+            replicas,
+            previous: Vec::new(),
+            copied_by: replicas.to_vec(),
+            parent: None,
+            recorder_robot,
+            created_version: version,
+            load: 0,
+        }
+    }
+
     /// Whether every replica holds everything that was saved before the current epoch.
     pub fn is_fully_copied(&self) -> bool {
         self.copied_by.len() == REPLICA_COUNT
@@ -56,6 +72,22 @@ impl Shard {
     pub fn list_nodes(&self) -> BTreeSet<NodeId> {
         self.previous.iter().flatten().chain(&self.replicas).copied().collect()
     }
+}
+
+/// The argument of [`crate::Command::RecoverShard`]. The log finds its records by `id` and `recorder_robot`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardRecovery {
+    pub id: ShardId,
+    pub site: SiteId,
+    /// The shards that it was split from, its parent first.
+    pub ancestors: Vec<ShardId>,
+    pub recorder_robot: RobotId,
+    /// The shard's robots. Those that are registered move to it, because the parent's later trees lack them.
+    pub robots: Vec<RobotId>,
+    /// The nodes that stored the shard, oldest first.
+    pub replica_sets: Vec<ReplicaSet>,
+    /// Until a split shard has a tree of its own, no record links it to the trees of its parent.
+    pub trees: Arc<History>,
 }
 
 /// The load that the current replica sets put on one node.
@@ -180,40 +212,71 @@ impl Shards {
 }
 
 impl ControlState {
+    /// Returns the shards that `shard` was split from, its parent first.
+    pub fn list_shard_ancestors(&self, shard: ShardId) -> Vec<ShardId> {
+        let get_parent = |id: &ShardId| self.shards.get(*id)?.parent;
+        std::iter::successors(get_parent(&shard), get_parent).collect()
+    }
+
+    pub(crate) fn get_next_shard_id(&self) -> ShardId {
+        ShardId(self.find_unused_id(self.shards.by_id.len(), |id| self.shards.get(ShardId(id)).is_some()))
+    }
+
     pub(crate) fn create_shard(&mut self, site: SiteId, replicas: ReplicaSet) -> ShardId {
-        let id = ShardId(self.get_next_id(self.shards.by_id.len()));
-        let recorder_robot = self.get_next_robot_id();
-        self.shards.store(Shard {
-            id,
-            site,
-            epoch: self.version,
-            replicas,
-            previous: Vec::new(),
-            copied_by: replicas.to_vec(),
-            parent: None,
-            recorder_robot: self.robots.add_recorder(recorder_robot, id),
-            created_version: self.version,
-            load: 0,
-        });
+        let id = self.get_next_shard_id();
+        let recorder_robot = self.robots.add_recorder(self.get_next_robot_id(), id);
+        self.shards.store(Shard::new(id, site, replicas, recorder_robot, self.version));
         id
     }
 
     /// Creates a shard for data that is already on `replica_sets`, of which the last is the current one.
     pub(crate) fn create_recovered_shard(
         &mut self,
+        id: ShardId,
         site: SiteId,
+        parent: Option<ShardId>,
+        recorder_robot: RobotId,
         replica_sets: &[ReplicaSet],
-    ) -> Result<ShardId, CommandError> {
-        let (replicas, previous) =
+    ) -> Result<(), CommandError> {
+        let (&replicas, previous) =
             replica_sets.split_last().ok_or_else(|| CommandError::invalid("replica sets", "the list is empty"))?;
-        let id = self.create_shard(site, *replicas);
-        let mut shard = Shard::clone(self.shards.require(id)?);
+        self.robots.add_recorder(recorder_robot, id);
         // No replica may take the shard for new, because its disk may be one of those that were lost.
-        shard.created_version = 0;
-        shard.previous = previous.to_vec();
-        shard.copied_by.retain(|_| previous.is_empty());
+        let shard =
+            Shard { parent, created_version: 0, ..Shard::new(id, site, replicas, recorder_robot, self.version) };
         self.shards.store(shard);
-        Ok(id)
+        previous.iter().try_for_each(|set| self.recover_replicas(id, *set))
+    }
+
+    /// Whether `recovery` takes effect. After the restoration, the log has continued without the shard.
+    pub(crate) fn can_recover_shard(&self, recovery: &ShardRecovery) -> bool {
+        // A shard reads only the catalogues of its ancestors, so a robot from another shard would lose its history.
+        let mut sources = recovery.robots.iter().filter_map(|robot| self.robots.get_shard_id(*robot));
+        self.is_being_restored()
+            && self.shards.get(recovery.id).is_none()
+            && self.robots.get(recovery.recorder_robot).is_none()
+            && sources.all(|source| recovery.ancestors.contains(&source))
+    }
+
+    pub(crate) fn recover_shard(&mut self, recovery: ShardRecovery) -> Result<(), CommandError> {
+        if !self.can_recover_shard(&recovery) {
+            return Ok(());
+        }
+        let ShardRecovery { id, site, ancestors, recorder_robot, robots, mut replica_sets, trees } = recovery;
+        let robots = Vec::from_iter(robots.into_iter().filter_map(|robot| self.robots.get(robot).cloned()));
+        // Since the restore, these robots have recorded on the replicas of their present shards.
+        for source in BTreeSet::from_iter(robots.iter().map(|robot| robot.shard)) {
+            let source = self.shards.require(source)?;
+            replica_sets.extend(source.previous.iter().chain([&source.replicas]));
+        }
+        self.create_recovered_shard(id, site, ancestors.first().copied(), recorder_robot, &replica_sets)?;
+        self.transparency.trees.insert(id, trees);
+        for robot in robots {
+            self.robots.set_shard(robot.id, id)?;
+            self.shards.change_load(robot.shard, robot.get_active_load(), 0)?;
+            self.shards.change_load(id, 0, robot.get_active_load())?;
+        }
+        Ok(())
     }
 
     pub(crate) fn recover_replicas(&mut self, id: ShardId, replicas: ReplicaSet) -> Result<(), CommandError> {
@@ -283,7 +346,7 @@ impl ControlState {
         if robots.len() < 2 {
             return Err(CommandError::Conflict(format!("shard {id} has fewer than 2 robots in service")));
         }
-        let child = ShardId(self.get_next_id(self.shards.by_id.len()));
+        let child = self.get_next_shard_id();
         // Giving each robot, heaviest first, to the lighter half balances the halves.
         robots.sort_unstable_by(|left, right| right.cmp(left));
         let (mut kept_load, mut moved_load) = (0, 0);

@@ -152,9 +152,13 @@ impl ControlState {
                 return outcomes.collect::<Result<_, _>>().map(Outcome::Atomic);
             }
             Command::CreateSite(site) => {
-                let id = SiteId(self.get_next_id(self.sites.iter().len()));
-                return self.sites.create(id, site).map(Outcome::Site);
+                let id = self.find_unused_id(self.sites.iter().len(), |id| self.sites.get(SiteId(id)).is_some());
+                return self.sites.create(SiteId(id), site).map(Outcome::Site);
             }
+            Command::RecoverSite { id, site } => match self.sites.get(id) {
+                Some(other) if other.name != site.name => Err(CommandError::already_exists("site", id)),
+                _ => self.sites.create(id, site).map(drop),
+            },
             Command::EnrollRobot(enrollment) => {
                 return self.enroll_robot(enrollment).map(Outcome::Robot);
             }
@@ -170,6 +174,7 @@ impl ControlState {
             Command::SplitShard { shard } => return self.split_shard(shard).map(Outcome::Shard),
             Command::ObserveZones { site, zones } => self.sites.observe_zones(site, zones),
             Command::RecoverRobots { robots, replica_sets } => self.recover_robots(robots, replica_sets),
+            Command::RecoverShard(recovery) => self.recover_shard(*recovery),
             Command::RecoverReplicas { shard, replicas } => self.recover_replicas(shard, replicas),
             Command::CompleteRestoration { time } => {
                 self.complete_restoration(time);

@@ -11,9 +11,9 @@ use crate::*;
 pub const RECOVERY_PASS_COUNT: usize = 3;
 
 impl ControlState {
-    /// Returns the commands that add the sites, robots, findings, holds, node labels and log keys which only
-    /// `superseded` has, and that extend the retention rules to its own. They undo no later change but a shorter
-    /// rule, so `superseded` may be of any age. One that conflicts with such a change fails.
+    /// Returns the commands that add the sites, shards, robots, findings, holds, node labels and log keys which only
+    /// `superseded` has, and that extend the retention rules and clock error bounds to its own. They undo no later change
+    /// but a shorter rule or bound, so `superseded` may be of any age. One that conflicts with such a change fails.
     pub fn list_recovery_commands(&self, superseded: &Self) -> Vec<Command> {
         let mut commands = Vec::new();
         for LogKey { verifier_key, recorder_key, .. } in superseded.transparency.settings.keys.iter().cloned() {
@@ -37,6 +37,7 @@ impl ControlState {
             }
         }
         if self.precedes(superseded) {
+            commands.extend(superseded.sites.iter().filter_map(|site| self.create_clock_bound_command(site)));
             commands.extend(superseded.nodes.iter_members().filter_map(|node| self.create_label_command(node)));
         }
         if self.precedes(superseded) || self.retention.change_count < superseded.retention.change_count {
@@ -89,14 +90,40 @@ impl ControlState {
         old.previous.iter().chain([&old.replicas]).map(convert).collect()
     }
 
-    /// Returns the command that registers those robots of `old` which this state lacks, once it has their sites.
+    /// Returns the command that registers `old` and those of its robots which this state lacks, once it has their sites.
     fn create_robots_command(&self, superseded: &Self, old: &Shard) -> Option<Command> {
         let robots =
             superseded.robots.iter_shard(old.id).filter(|it| !it.is_recorder && !self.has_conflicting_robot(it));
         let robots = Vec::from_iter(robots.filter_map(|robot| {
             Some(Robot { site_history: self.convert_site_history(superseded, robot)?, ..Robot::clone(robot) })
         }));
-        (!robots.is_empty()).then_some(Command::RecoverRobots { robots, replica_sets: self.convert_replica_sets(old)? })
+        let mut commands = Vec::from_iter(self.create_shard_command(superseded, old));
+        if !robots.is_empty() {
+            commands.push(Command::RecoverRobots { robots, replica_sets: self.convert_replica_sets(old)? });
+        }
+        (!commands.is_empty()).then_some(Command::Atomic(commands))
+    }
+
+    fn create_shard_command(&self, superseded: &Self, old: &Shard) -> Option<Command> {
+        let is_same_robot = |robot: &&Arc<Robot>| self.get_robot_name(robot.id).is_none_or(|name| name == robot.name);
+        let recovery = ShardRecovery {
+            id: old.id,
+            site: self.find_same_site(superseded, old.site)?,
+            ancestors: superseded.list_shard_ancestors(old.id),
+            recorder_robot: old.recorder_robot,
+            robots: superseded.robots.iter_shard(old.id).filter(is_same_robot).map(|robot| robot.id).collect(),
+            replica_sets: self.convert_replica_sets(old)?,
+            trees: superseded.transparency.get_trees(old.id),
+        };
+        self.can_recover_shard(&recovery).then(|| Command::RecoverShard(Box::new(recovery)))
+    }
+
+    /// Returns the command that raises the clock error bound to that of `old`. Verifiers reject a bundle whose bound is
+    /// below that of its logged roster.
+    fn create_clock_bound_command(&self, old: &Site) -> Option<Command> {
+        let site = self.sites.get_by_name(&old.name)?;
+        let update = SiteUpdate { clock_error_bound_ns: Some(old.clock_error_bound_ns), ..SiteUpdate::new(site.id) };
+        (site.clock_error_bound_ns < old.clock_error_bound_ns).then_some(Command::UpdateSite(update))
     }
 
     /// Returns the command that adds the labels which only `old` has. The placement of a recovered site needs them.
@@ -124,14 +151,18 @@ impl ControlState {
 
     fn list_site_commands(&self, old: &Site) -> Vec<Command> {
         let Some(site) = self.sites.get_by_name(&old.name) else {
-            return vec![Command::CreateSite(NewSite {
+            let site = NewSite {
                 name: old.name.clone(),
                 time_zone: old.time_zone.clone(),
                 map: None,
                 clock_error_bound_ns: old.clock_error_bound_ns,
                 backlog_bytes_per_second: old.backlog_bytes_per_second,
                 placement_labels: old.placement_labels.clone(),
-            })];
+            };
+            return vec![match self.sites.get(old.id) {
+                Some(_) => Command::CreateSite(site),
+                None => Command::RecoverSite { id: old.id, site },
+            }];
         };
         let maps = old.maps.iter().filter(|map| !site.maps.contains(map)).cloned();
         maps.map(|map| Command::UpdateSite(SiteUpdate { map: Some(map), ..SiteUpdate::new(site.id) })).collect()

@@ -331,6 +331,9 @@ impl Context {
     pub async fn find_surviving_head(&self, state: &Arc<ControlState>) -> Result<SurvivingHead, LogError> {
         let scans = Vec::from_iter(state.shards.iter().map(|shard| self.list_last_records(state, shard)));
         let last_records = futures::future::try_join_all(scans).await?.concat();
+        if state.is_being_restored() {
+            return Err(LogError::Suspended("a disk may still return a shard with later records".to_owned()));
+        }
         let (log, mut search) =
             (&state.transparency, HeadSearch { reader: LogReader::new(self, state.clone()), last_records });
         let rounds = search.select_rounds().await?;

@@ -6,6 +6,13 @@ use super::*;
 use crate::operations::backup::{destroy_node, restore_cluster};
 use crate::transparency::{start_witness, wait_for_attestation};
 
+/// Splits the only shard, which must have two robots.
+pub(super) async fn split_shard(cluster: &TestCluster) {
+    cluster.run("placement --min-shard-load 100 --max-shard-load 100").await.assert_success();
+    let is_split = async || cluster.run("placement --format json").await.parse_json()["shards"].get(1).map(drop);
+    wait_until("the shard is split", is_split).await;
+}
+
 #[tokio::test]
 async fn restored_cluster_serves_the_archive_names_the_loss_and_does_not_fork_the_log() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "door"]).await;
@@ -14,9 +21,7 @@ async fn restored_cluster_serves_the_archive_names_the_loss_and_does_not_fork_th
     wait_for_attestation(&cluster, "witnessed_size").await;
     cluster.run("backup --output backup").await.assert_success();
     // The backup does not know the shard that one of the robots moves to.
-    cluster.run("placement --min-shard-load 100 --max-shard-load 100").await.assert_success();
-    let is_split = async || cluster.run("placement --format json").await.parse_json()["shards"].get(1).map(drop);
-    wait_until("the shard is split", is_split).await;
+    split_shard(&cluster).await;
     let start = Timestamp::now();
     record_with(&cluster, "door", "", &[json!({"type": "open"})]).await;
     let door_selection = format!("{} --robot door", close_window(&cluster, start, &["door"]).await);

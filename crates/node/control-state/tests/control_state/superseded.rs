@@ -1,7 +1,7 @@
 //! What a restored state takes over from a state that it has superseded.
 
 use cbb_control_state::*;
-use cbb_format::{Finding, FindingKind, NodeId};
+use cbb_format::{Finding, FindingKind, NodeId, ShardId};
 
 use crate::fixtures::*;
 
@@ -71,4 +71,60 @@ fn names_a_robot_whose_name_was_enrolled_again() {
         state.get_robot_shard(recovered_id).unwrap().replicas,
         old.get_robot_shard(recovered_id).unwrap().replicas
     );
+}
+
+/// Returns the id, site, parent, load and robots of each shard.
+fn describe_shards(state: &ControlState) -> Vec<impl PartialEq + std::fmt::Debug + use<>> {
+    let list_robots = |shard| Vec::from_iter(state.robots.iter_shard(shard).map(|robot| robot.id));
+    state.shards.iter().map(|it| (it.id, it.site, it.parent, it.load, list_robots(it.id))).collect()
+}
+
+#[test]
+fn recovers_new_and_split_shards_from_disks_of_any_age_in_any_order() {
+    let mut old = create_state(3, 3);
+    let site = populate_site(&mut old, 4);
+    let (restored, mut disks) = (restore_backup(&old), Vec::new());
+    (0..4).for_each(|_| _ = enroll_robot(&mut old, site));
+    for shard in [ShardId(1), ShardId(2)] {
+        disks.push(old.clone());
+        old.apply(Command::SplitShard { shard }).unwrap();
+    }
+    populate_site(&mut old, 2);
+    disks.push(old.clone());
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut state = restored.clone();
+        order.iter().for_each(|index| recover_changes(&mut state, &disks[*index]));
+        assert_eq!(describe_shards(&state), describe_shards(&old), "order={order:?}");
+    }
+}
+
+#[test]
+fn recovered_split_reads_from_its_old_replicas_and_from_those_of_its_parent() {
+    let mut old = create_state(6, 6);
+    populate_site(&mut old, 2);
+    let (mut state, shard) = (restore_backup(&old), ShardId(2));
+    old.apply(Command::SplitShard { shard: ShardId(1) }).unwrap();
+    let (expected_epoch, replicas) = (old.shards.get(shard).unwrap().epoch, [4, 5, 6].map(NodeId));
+    old.apply(Command::SetShardReplicas { shard, expected_epoch, replicas }).unwrap();
+    recover_changes(&mut state, &old);
+    let [parent, child] = [ShardId(1), shard].map(|id| state.shards.get(id).unwrap());
+    assert_eq!((child.replicas, &child.previous[..]), (parent.replicas, &[replicas, parent.replicas][..]));
+    assert_eq!(child.copied_by, []);
+}
+
+#[test]
+fn repeats_no_split_after_the_restoration_or_after_another_split() {
+    let mut old = create_state(3, 3);
+    populate_site(&mut old, 2);
+    let (restored, split) = (restore_backup(&old), Command::SplitShard { shard: ShardId(1) });
+    old.apply(split.clone()).unwrap();
+    for change in [Command::CompleteRestoration { time: 1 }, split] {
+        let (mut state, stale_commands) = (restored.clone(), restored.list_recovery_commands(&old));
+        assert_eq!(stale_commands.len(), 1);
+        state.apply(change).unwrap();
+        let expected = describe_shards(&state);
+        state.apply(Command::Atomic(stale_commands)).unwrap();
+        recover_changes(&mut state, &old);
+        assert_eq!(describe_shards(&state), expected);
+    }
 }

@@ -71,3 +71,49 @@ async fn cluster_that_is_restored_without_its_lost_archive_records_and_logs() {
     wait_until_logged(&cluster, &format!("{} --robot door", close_window(&cluster, start, &["door"]).await)).await;
     assert_entries_give_checkpoint(&cluster).await;
 }
+
+/// Restores a backup that lacks the incident's shard, and with `is_site_new` also its site, onto surviving disks.
+async fn assert_log_survives_in_later_shard(is_site_new: bool) {
+    let (cluster, robots) = (TestCluster::start().await, ["cart", "door"]);
+    let mut witness = start_witness(&cluster, "insurer").await;
+    cluster.run("backup --output backup").await.assert_success();
+    cluster.run("site create depot").await.assert_success();
+    let start = Timestamp::now();
+    for robot in robots {
+        cluster.run(&format!("robot enroll {robot} --site depot --robot-dir {robot}")).await.assert_success();
+    }
+    if !is_site_new {
+        cluster.run("backup --output backup").await.assert_success();
+    }
+    cluster.run("site update depot --clock-error-bound-ms 7000").await.assert_success();
+    let record_events = async || {
+        for robot in robots {
+            record_with(&cluster, robot, "", &[json!({"type": "brake"})]).await;
+        }
+    };
+    record_events().await;
+    split_shard(&cluster).await;
+    record_events().await;
+    let selection = format!("--site depot --from {start} --to {}", Timestamp::now());
+    export_until(&cluster, &selection, "before.cbb", "witnessed_before").await;
+    // Without the witness, only a cosignature from before the restore can make the bundle verify.
+    witness.kill().await.unwrap();
+    cluster.nodes.stop().await.unwrap();
+    restore_cluster(&cluster).await;
+    // The shards' later trees must not hide the earlier ones.
+    cluster.run("robot enroll lift --site depot --robot-dir lift").await.assert_success();
+    record_with(&cluster, "lift", "", &[]).await;
+    export_until(&cluster, &selection, "after.cbb", "witnessed_before").await;
+    assert_entries_give_checkpoint(&cluster).await;
+    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["brake"; 4]);
+}
+
+#[tokio::test]
+async fn log_keeps_the_cosignatures_of_a_shard_that_was_split_after_the_backup() {
+    assert_log_survives_in_later_shard(false).await;
+}
+
+#[tokio::test]
+async fn log_keeps_the_cosignatures_of_a_site_that_was_created_after_the_backup() {
+    assert_log_survives_in_later_shard(true).await;
+}
