@@ -143,8 +143,8 @@ impl Context {
         Ok(cursor.select_new_entries(self.list_entries(shard, cursor.get_listing_start()).await?))
     }
 
-    /// Returns the shards that were created after the backup from which the cluster was restored.
-    /// Their catalogues can have the history of any robot.
+    /// Returns the shards that were created after the backup from which the cluster was restored, or after the state
+    /// to which it was rolled back. Their catalogues can have the history of any robot.
     pub async fn list_forgotten_shards(&self) -> Result<Vec<ShardId>, ArchiveError> {
         let Some(known) = self.cluster.list_restored_shards() else {
             return Ok(Vec::new());

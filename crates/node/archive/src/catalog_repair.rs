@@ -43,7 +43,7 @@ impl Context {
         Ok(objects)
     }
 
-    /// Fails if one of the committed `objects` still exists, and no relative of `shards` names it.
+    /// Fails if one of the committed `objects` still exists, and neither a relative of `shards` nor a forgotten shard names it.
     pub async fn check_unnamed_objects(
         &self,
         shards: &[ShardView],
@@ -52,8 +52,9 @@ impl Context {
         if objects.is_empty() {
             return Ok(());
         }
-        let relatives: BTreeSet<_> = shards.iter().flat_map(|shard| shard.relatives.clone()).collect();
-        for (object_id, _) in self.list_named_extents(Vec::from_iter(relatives)).await? {
+        let mut sources = BTreeSet::from_iter(self.list_forgotten_shards().await?);
+        sources.extend(shards.iter().flat_map(|shard| &shard.relatives));
+        for (object_id, _) in self.list_named_extents(Vec::from_iter(sources)).await? {
             objects.remove(&object_id);
         }
         for path in objects.into_values() {

@@ -51,7 +51,7 @@ pub trait Cluster: Send + Sync {
     /// Adopts the archive with the marker `id` if the nodes confirm it, unless another call has come first.
     async fn adopt_archive(&self, id: u64) -> Result<(), ArchiveError>;
 
-    /// Returns every shard that the cluster knows, if it has ever been restored from a backup.
+    /// Returns every shard that the cluster knows, if it has ever been restored from a backup or may be rolled back.
     fn list_restored_shards(&self) -> Option<Vec<ShardId>> {
         None
     }

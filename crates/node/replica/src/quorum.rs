@@ -32,6 +32,8 @@ pub enum WriteError {
     NotFenced,
     #[error("fewer than {QUORUM_SIZE} replicas saved the segment: {0}")]
     NoQuorum(String),
+    #[error("{}", cbb_control_state::StateArchive::ROLLBACK_MESSAGE)]
+    RolledBack,
 }
 
 /// Stores the attached records. `IS_LIVE` selects the connection and the store's priority.
@@ -217,6 +219,7 @@ impl Context {
 
     /// Sends each record to its three replicas, of which this node must be one.
     pub async fn write_records(self: &Arc<Self>, records: Vec<StoredRecord>, priority: Priority) -> PendingWrite {
+        self.options.rollback_check.wait().await;
         let state = self.control.get_state();
         let get_shard = |record: &StoredRecord| {
             state
@@ -237,6 +240,10 @@ impl Context {
             let shard = shard.ok_or(WriteError::NotReplica(self.node_id))?;
             if !self.is_shard_fenced(shard) {
                 return Err(WriteError::NotFenced);
+            }
+            // The operator may return to the current data directories, so the robots must keep their copies.
+            if state.state_archive.is_rolled_back && records[index].get_summary().stream.robot != shard.recorder_robot {
+                return Err(WriteError::RolledBack);
             }
             shard.replicas.iter().for_each(|node| indexes_by_node.entry(*node).or_default().push(index));
             Ok(())

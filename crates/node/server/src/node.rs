@@ -106,6 +106,10 @@ impl Node {
         let store = Store::open(platform.clone(), config.storage.to_options(data_directory, config.memory_mib)).await?;
         let history = History::start(&platform, &config, &control, &store)
             .map_err(|error| NodeConfigError::for_key("archive", error))?;
+        let replica_options = cbb_replica::ReplicaOptions {
+            rollback_check: history.state_archiver.rollback_check.clone(),
+            ..config.ingest.to_options(data_directory, &config.storage)
+        };
         let replica = Replica::start(
             platform.clone(),
             clock.clone(),
@@ -113,7 +117,7 @@ impl Node {
             control.clone(),
             store.clone(),
             key.clone(),
-            config.ingest.to_options(data_directory, &config.storage),
+            replica_options,
         );
         let stitcher = Stitcher::start(
             platform.clone(),

@@ -4,7 +4,7 @@ use super::formats::copy_files;
 use super::*;
 use crate::harness::list_field;
 use crate::operations::backup::{destroy_node, restore_cluster};
-use crate::robot_session::enroll_robot;
+use crate::robot_session::{RunningAgent, enroll_robot, run_agent};
 use crate::transparency::{start_witness, wait_for_attestation};
 
 async fn list_audit_entries(cluster: &TestCluster) -> Value {
@@ -37,6 +37,17 @@ async fn roll_back_data_directories(cluster: &TestCluster) {
         std::fs::rename(directory.with_extension("old"), directory).unwrap();
     };
     restart_nodes(cluster, roll_back).await;
+}
+
+fn swap_paths(left: &Path, right: &Path) {
+    let temporary = left.with_extension("temporary");
+    for (source, destination) in [(left, &*temporary), (right, left), (&temporary, right)] {
+        std::fs::rename(source, destination).unwrap();
+    }
+}
+
+fn swap_with_old_directory(directory: &Path) {
+    swap_paths(directory, &directory.with_extension("old"));
 }
 
 #[tokio::test]
@@ -222,13 +233,112 @@ async fn rolled_back_cluster_serves_the_events_that_were_archived_since() {
     archive_everything(&cluster).await;
     roll_back_data_directories(&cluster).await;
 
-    record_with(&cluster, "cart", "", &[]).await;
+    let _agent = RunningAgent::start(&cluster, "cart", "");
     wait_until("the event is served", async || {
         let answer = run_query(&cluster, &incident.selection).await;
         assert!(!list_reasons(&answer).contains(&"cart recorder_loss".to_owned()), "{answer}");
         (list_types(&answer["events"]) == ["brake"]).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn rolled_back_cluster_serves_the_archived_events_of_a_later_shard() {
+    let robots = ["cart", "door"];
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &robots).await;
+    close_window(&cluster, Timestamp::now(), &robots).await;
+    archive_everything(&cluster).await;
+    save_data_directories(&cluster).await;
+    super::restore::split_shard(&cluster).await;
+    let start = Timestamp::now();
+    for robot in robots {
+        record_with(&cluster, robot, "", &[json!({"type": "brake"})]).await;
+    }
+    let selection = close_window(&cluster, start, &robots).await;
+    archive_everything(&cluster).await;
+    roll_back_data_directories(&cluster).await;
+
+    let _agents = robots.map(|robot| RunningAgent::start(&cluster, robot, ""));
+    wait_until("the events are served", async || {
+        let answer = run_query(&cluster, &selection).await;
+        assert!(list_reasons(&answer).iter().all(|reason| !reason.ends_with("recorder_loss")), "{answer}");
+        (list_types(&answer["events"]) == ["brake"; 2]).then_some(())
+    })
+    .await;
+}
+
+/// Starts a cluster with copies of its data directories that are behind its archive.
+async fn start_with_old_directories() -> TestCluster {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    archive_everything(&cluster).await;
+    save_data_directories(&cluster).await;
+    enroll_robot(&cluster, "door").await;
+    record_with(&cluster, "door", "", &[]).await;
+    archive_everything(&cluster).await;
+    cluster
+}
+
+#[tokio::test]
+async fn rolled_back_cluster_leaves_new_events_on_the_robots() {
+    let cluster = start_with_old_directories().await;
+    restart_nodes(&cluster, swap_with_old_directory).await;
+    let is_reported = async || cluster.run("status").await.stdout.contains("rolled back").then_some(());
+    wait_until("the status has the problem", is_reported).await;
+    let start = Timestamp::now();
+    let output = run_agent(&cluster, "cart", "--drain-timeout 2", &json!({"type": "brake"}).to_string()).await;
+    assert_eq!(output.status, 3, "{output:?}");
+    cluster.run("robot salvage cart").await.assert_error(1, "rolled back");
+
+    restart_nodes(&cluster, swap_with_old_directory).await;
+    let answer = run_query(&cluster, &close_window(&cluster, start, &["cart"]).await).await;
+    assert_eq!(list_types(&answer["events"]), ["brake"]);
+}
+
+#[tokio::test]
+async fn nodes_that_are_behind_the_archive_and_have_no_leader_record_only_after_a_timeout() {
+    let cluster = start_with_old_directories().await;
+    cluster.nodes.stop().await.unwrap();
+    let start = std::time::Instant::now();
+    for index in 0..2 {
+        swap_with_old_directory(cluster.nodes.get_node_data_directory(index));
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
+    assert!(start.elapsed().as_secs() >= 5, "{:?}", start.elapsed());
+}
+
+/// Follows "The cluster was rolled back" of the runbook.
+#[tokio::test]
+async fn return_to_the_current_directories_merges_the_events_of_an_undetected_rollback() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    save_data_directories(&cluster).await;
+    enroll_robot(&cluster, "door").await;
+    record_with(&cluster, "door", "", &[]).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "", &[json!({"type": "before"})]).await;
+    restart_nodes(&cluster, swap_with_old_directory).await;
+    record_with(&cluster, "cart", "", &[json!({"type": "during"})]).await;
+
+    restart_nodes(&cluster, swap_with_old_directory).await;
+    let selection = close_window(&cluster, start, &["cart", "door"]).await;
+    let agent = RunningAgent::start(&cluster, "cart", "");
+    let is_lost = async || list_reasons(&run_query(&cluster, &selection).await) == ["cart recorder_loss"];
+    wait_until("the loss is named", async || is_lost().await.then_some(())).await;
+    agent.finish().await;
+    for index in 0..3 {
+        cluster.run(&format!("node safe-to-stop node-{} --wait 1m", index + 1)).await.assert_success();
+        cluster.nodes.stop_node(index).await.unwrap();
+        let directory = cluster.nodes.get_node_data_directory(index);
+        swap_paths(&directory.join("store"), &directory.with_extension("old").join("store"));
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    cluster.nodes.wait_until_ready().await.unwrap();
+    let answer = run_query(&cluster, &selection).await;
+    assert_eq!(list_types(&answer["events"]), ["before", "during"]);
+    assert_eq!(answer["incomplete"], json!([]));
+    wait_until_logged(&cluster, &selection).await;
 }
 
 #[tokio::test]

@@ -79,3 +79,21 @@ async fn former_replica_reports_no_damage_for_an_object_that_retention_has_repla
     has_moved.set(()).unwrap();
     assert!(matches!(read_stream(&store, &chain.stream).await, Err(StoreError::Archive { .. })));
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_without_shards_reports_no_damage_for_the_objects_of_a_forgotten_shard() {
+    let objects = Arc::new(InMemory::new());
+    let open = |cluster, seed| {
+        let platform = create_memory_platform(&MemoryFileSystem::default(), seed);
+        let backend = Backend::new_shared(objects.clone(), "");
+        open_node_in(cluster, platform, StoreConfig::new("/store"), backend, ArchiveOptions::default())
+    };
+    let (store, archive) = open(SingleShard::default(), 1).await;
+    archive_records(&store, &archive, TestChain::generate(1, 10).build_records(10)).await;
+    // The cluster panics if damage is reported.
+    let cluster = SingleShard { restored_shards: Some(Vec::new()), ..SingleShard::default() };
+    cluster.has_moved.set(()).unwrap();
+    let (_spare_store, spare) = open(cluster, 2).await;
+    spare.check_identity().await.unwrap();
+    spare.import_entries().await.unwrap();
+}

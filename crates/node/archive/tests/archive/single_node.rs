@@ -34,6 +34,8 @@ pub struct SingleShard {
     pub registry_lock: Arc<tokio::sync::Mutex<()>>,
     /// Set once the shard has moved to other nodes.
     pub has_moved: Arc<OnceLock<()>>,
+    /// The result of [`Cluster::list_restored_shards`].
+    pub restored_shards: Option<Vec<ShardId>>,
 }
 
 #[async_trait::async_trait]
@@ -53,6 +55,10 @@ impl Cluster for SingleShard {
     async fn adopt_archive(&self, id: u64) -> Result<(), ArchiveError> {
         self.archive_id.get_or_init(|| id);
         Ok(())
+    }
+
+    fn list_restored_shards(&self) -> Option<Vec<ShardId>> {
+        self.restored_shards.clone()
     }
 
     async fn archive_registry(&self) -> Result<(), ArchiveError> {

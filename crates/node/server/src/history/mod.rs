@@ -17,7 +17,7 @@ use cbb_archive::{
     Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, RetentionPlan, ShardView, StreamSequences,
 };
 use cbb_consensus::Control;
-use cbb_control_state::{Command, ControlState, Expiry, RetentionChange, RetentionCommand};
+use cbb_control_state::{Command, Expiry, RetentionChange, RetentionCommand};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
     Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval,
@@ -94,17 +94,11 @@ impl NodeCluster {
     }
 }
 
-/// Returns the shards that `shard` was split from, its parent first.
-fn list_ancestors(state: &ControlState, shard: ShardId) -> Vec<ShardId> {
-    let get_parent = |id: &ShardId| state.shards.get(*id)?.parent;
-    std::iter::successors(get_parent(&shard), get_parent).collect()
-}
-
 #[async_trait::async_trait]
 impl Cluster for NodeCluster {
     fn list_shards(&self) -> Vec<ShardView> {
         let (state, node_id, node) = (self.control.get_state(), self.control.get_node_id(), self.get_node());
-        let get_root = |id| list_ancestors(&state, id).pop().unwrap_or(id);
+        let get_root = |id| state.list_shard_ancestors(id).pop().unwrap_or(id);
         let create_view = |shard: &Arc<cbb_control_state::Shard>| {
             let mut robots: Vec<_> = state.robots.iter_shard(shard.id).map(|robot| robot.id).collect();
             robots.sort_unstable();
@@ -112,7 +106,7 @@ impl Cluster for NodeCluster {
             ShardView {
                 id: shard.id,
                 robots,
-                ancestors: list_ancestors(&state, shard.id),
+                ancestors: state.list_shard_ancestors(shard.id),
                 relatives: site_shards.filter(|other| get_root(*other) == get_root(shard.id)).collect(),
                 is_primary: node.as_ref().is_ok_and(|node| node.replica.is_primary(shard.id)),
             }
@@ -138,7 +132,12 @@ impl Cluster for NodeCluster {
 
     fn list_restored_shards(&self) -> Option<Vec<ShardId>> {
         let state = self.control.get_state();
-        (!state.restorations.is_empty()).then(|| state.shards.iter().map(|shard| shard.id).collect())
+        let has_excluded_rollback =
+            self.get_node().is_ok_and(|node| node.history.state_archiver.has_excluded_rollback());
+        let may_lack_shards = !state.restorations.is_empty()
+            || state.state_archive.is_rolled_back
+            || state.archive_id.is_some() && !has_excluded_rollback;
+        may_lack_shards.then(|| state.shards.iter().map(|shard| shard.id).collect())
     }
 
     fn get_restoration_id(&self) -> Option<u64> {

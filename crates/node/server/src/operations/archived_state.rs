@@ -70,6 +70,8 @@ pub(crate) struct StateArchiver {
     last_error: Mutex<Option<String>>,
     /// Whether this node has found, since its start, that the archive has no later state.
     has_excluded_rollback: AtomicBool,
+    /// Set once the check at the node's start has ended, with any result.
+    pub rollback_check: Arc<tokio::sync::SetOnce<()>>,
     /// Whether this node has finished with the states that its disk had before a restore.
     pub has_recovered_superseded_states: AtomicBool,
 }
@@ -77,6 +79,10 @@ pub(crate) struct StateArchiver {
 impl StateArchiver {
     pub fn new(objects: Option<EncryptedObjects>) -> Self {
         Self { objects: objects.map(Arc::new), ..Self::default() }
+    }
+
+    pub fn has_excluded_rollback(&self) -> bool {
+        self.has_excluded_rollback.load(Ordering::Relaxed)
     }
 
     pub fn get_last_error(&self) -> Option<String> {
@@ -88,6 +94,7 @@ impl StateArchiver {
 pub(super) fn start(node: &Arc<Node>) {
     probe::register_handler(node);
     node.tasks.spawn(catch_up::catch_up(Arc::downgrade(node)));
+    node.tasks.spawn(catch_up::run_rollback_check(Arc::downgrade(node)));
 }
 
 fn describe_outage(error: cbb_consensus::ControlError) -> ArchiveError {

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use cbb_archive::ArchiveError;
 use cbb_consensus::{ControlError, recover_superseded_states};
 use cbb_control_state::Command;
 use cbb_protocol::{Rpc, TrafficClass};
@@ -18,6 +19,8 @@ const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long an enrolment waits for the other nodes to start after a restore.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long after its start a node delays writes while the archive or the leader does not answer.
+const ROLLBACK_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks whether a node has committed what only its disk had at a restore.
 #[derive(Serialize, Deserialize)]
@@ -88,6 +91,25 @@ pub(super) async fn catch_up(node: Weak<Node>) {
     {
         tracing::info!(%error, "cannot import the catalogue at the start");
     }
+}
+
+/// Releases the node's writes once a rollback is excluded or recorded, or cannot be checked. Robots upload their backlog
+/// right after a start, and must not depend on the archive or on a Raft majority.
+pub(super) async fn run_rollback_check(node: Weak<Node>) {
+    let Some(node) = node.upgrade() else { return };
+    let check = async {
+        // With this error the archive has a later state than this node, and no leader has confirmed that state.
+        while node.control.get_state().archive_id.is_some()
+            && let Err(ArchiveError::ControlState(_)) = confirm_no_rollback(&node).await
+            && !node.control.get_state().state_archive.is_rolled_back
+        {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    };
+    if tokio::time::timeout(ROLLBACK_CHECK_TIMEOUT, check).await.is_err() {
+        tracing::info!(timeout = ?ROLLBACK_CHECK_TIMEOUT, "saving segments although a rollback is not excluded");
+    }
+    let _ = node.history.state_archiver.rollback_check.set(());
 }
 
 impl Node {
