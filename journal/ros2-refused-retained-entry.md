@@ -22,7 +22,7 @@ invalid fields then repeated an accepted map without end.
 
 ## Cost
 
-A restart of the agent can repeat a latched message once, needlessly.
+A restart of the agent can repeat a latched message once, needlessly. `ros2-repeated-latched-message.md` narrows that.
 
 ## Test
 

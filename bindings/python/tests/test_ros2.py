@@ -2,6 +2,7 @@
 
 import base64
 import json
+import math
 import os
 import re
 import signal
@@ -595,6 +596,73 @@ def test_accepted_latched_message_is_recorded_once(
         time.sleep(RETRY_INTERVAL_SECONDS)
         topic_recorder.close()
     assert proxy.record.call_count == 1
+
+
+def list_unconfirmed_topics(fleet: Fleet, node: Any) -> list[str] | None:
+    """Return the topics whose present value is unknown, or None if the robot is incomplete."""
+    result = query_instant(fleet, node, datetime.now(UTC))
+    details = " ".join(it["detail"] for it in result.findings)
+    return None if result.incomplete else re.findall(r"/\w+", details)
+
+
+def test_latched_message_is_confirmed_after_a_loss_on_another_topic(
+    fleet: Fleet, node: Any
+) -> None:
+    texts = {"/map": "hall", "/limit": "2.0", "/oversized": "x" * (8 << 20)}
+    for topic, text in texts.items():
+        node.create_publisher(String, topic, LATCHED).publish(String(data=text))
+    with (
+        cbb.Recorder.connect(fleet.start_agent("cart")[1], response_timeout=0) as recorder,
+        # The test's queries stop the node's executor, which is no fault of the topics.
+        mock.patch("cbb.ros2.recorder_node.MAX_DISCOVERY_INTERVAL_SECONDS", math.inf),
+    ):
+        topic_recorder = TopicRecorder(node, recorder, texts)
+        node.create_timer(0.5, topic_recorder.check_recorder)
+
+        def wait_for_unconfirmed_topics(expected: list[str]) -> None:
+            description = f"only {expected} are unconfirmed"
+            spin_until(node, description, lambda: list_unconfirmed_topics(fleet, node) == expected)
+
+        spin_until(
+            node, "all are saved", lambda: {it["type"] for it in fleet.list_events()} >= set(texts)
+        )
+        recorder.report_dropped_events(1)
+        recorder.flush()
+        wait_for_unconfirmed_topics(["/oversized"])
+        node.create_publisher(String, "/limit", 10)
+        wait_for_unconfirmed_topics(["/limit", "/oversized"])
+    assert [event["type"] for event in fleet.list_events()].count("/map") == 1
+
+
+@pytest.mark.parametrize(
+    ("stop_signal", "is_durable", "is_repeated"),
+    [(signal.SIGTERM, False, False), (signal.SIGKILL, True, False), (signal.SIGKILL, False, True)],
+    ids=["shutdown", "crash-after-sync", "crash"],
+)
+def test_restart_of_the_agent_repeats_only_a_latched_message_that_it_may_have_lost(
+    fleet: Fleet, node: Any, stop_signal: int, is_durable: bool, is_repeated: bool
+) -> None:
+    node.create_publisher(String, "/stop", LATCHED).publish(String(data="pressed"))
+    agent, socket_path = fleet.start_agent("cart")
+    with cbb.Recorder.connect(socket_path, response_timeout=60) as recorder:
+        proxy = mock.Mock(wraps=recorder, get_status=lambda _timeout: recorder.get_status())
+        topic_recorder = TopicRecorder(node, proxy, ["/stop"])
+        topic_recorder.check_recorder()
+        spin_until(node, "it is recorded", lambda: proxy.record.call_count)
+        if is_durable:
+            topic_recorder.check_recorder()
+            recorder.flush()
+            topic_recorder.check_recorder()
+        agent.send_signal(stop_signal)
+        agent.wait()
+        assert isinstance(agent.args, tuple)
+        fleet.start_process(*agent.args)
+        topic_recorder.check_recorder()
+        time.sleep(RETRY_INTERVAL_SECONDS)
+        topic_recorder.close()
+    calls = [call for call in proxy.record.call_args_list if call.args[0] == "/stop"]
+    assert len(calls) == 1 + is_repeated
+    assert all(call.kwargs.get("age", 0) >= RETRY_INTERVAL_SECONDS for call in calls[1:])
 
 
 @pytest.mark.parametrize("qos", [10, BEST_EFFORT], ids=["compatible", "incompatible"])

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_causality::EntryKind;
-use cbb_format::system::is_system_type;
+use cbb_format::system::{CONFIRMATION_PREFIX, is_system_type};
 use cbb_format::{FindingKind, OriginalTimes};
 
 use crate::chain::Position;
@@ -64,14 +64,25 @@ impl DecodedRobot {
             let holes = self.findings.iter().filter(|it| (it.kind, it.chain) == (kind, Some(branch.chain)));
             let (end, cause) = [
                 overflow.map(|entry| (entry.sequence, "the robot dropped events")),
-                holes.filter_map(|it| it.last_sequence).max().map(|sequence| (sequence, "entries are missing")),
+                holes.clone().filter_map(|it| it.last_sequence).max().map(|sequence| (sequence, "entries are missing")),
                 (!self.can_be_current(branch, window)).then_some((u64::MAX, "the robot started another chain")),
             ]
             .into_iter()
             .max()??;
-            let entries = positions.iter().map(|position| self.get_entry(branch.locations[position.index]));
-            let entries =
-                Vec::from_iter(entries.filter(|it| it.header().sequence < end && !is_system_type(it.event_type())));
+            let get_entry = |position: &Position| self.get_entry(branch.locations[position.index]);
+            let confirmed_keys: BTreeSet<_> = (positions.iter().filter(|position| position.index < entries.len()))
+                .map(get_entry)
+                .filter(|entry| entry.header().sequence > end)
+                .filter_map(|entry| Some((entry.event_type().strip_prefix(CONFIRMATION_PREFIX)?, entry.source())))
+                .collect();
+            // After a hole, a confirmation can refer to a missing entry.
+            let hole_start = holes.filter_map(|it| it.sequence).max().unwrap_or(0);
+            let entries = Vec::from_iter(positions.iter().map(get_entry).filter(|entry| {
+                let sequence = entry.header().sequence;
+                let is_confirmed =
+                    sequence > hole_start && confirmed_keys.contains(&(entry.event_type(), entry.source()));
+                sequence < end && !is_system_type(entry.event_type()) && !is_confirmed
+            }));
             let types = BTreeSet::from_iter(entries.iter().map(|entry| entry.event_type()));
             let names = Vec::from_iter(types.iter().copied().take(MAX_NAMED_TYPES)).join(", ");
             let suffix = if types.len() > MAX_NAMED_TYPES { " and further types" } else { "" };

@@ -93,6 +93,7 @@ pub(crate) struct ChainWriter {
     head_wall_time: i64,
     boot: u32,
     boot_sequence: u64,
+    follows_shutdown: bool,
     next_sequence: u64,
     durable_count: u64,
 
@@ -112,6 +113,7 @@ pub(crate) struct ChainWriter {
     /// It is obsolete once its entry is durable.
     pending_loss: Option<PendingLoss>,
     refused_event_count: u64,
+    overflow_entry_count: u64,
     /// The zone that a refused event named, or the empty name after a loss of events that can have named any.
     pending_zone: Option<Name>,
     /// `None` if the events originate on the robot.
@@ -158,6 +160,7 @@ impl ChainWriter {
             head,
             head_wall_time: 0,
             boot_sequence: 0,
+            follows_shutdown: false,
             next_sequence: 0,
             durable_count: 0,
             builder: SegmentBuilder::default(),
@@ -172,6 +175,7 @@ impl ChainWriter {
             refusals: None,
             pending_loss: None,
             refused_event_count: 0,
+            overflow_entry_count: 0,
             pending_zone: None,
             input_state: None,
             lost_input_count: 0,
@@ -226,6 +230,7 @@ impl ChainWriter {
         writer.time_bounds = TimeBounds::new(last_hlc, start_time);
         // A skipped number makes the span of that boot an unclean restart.
         writer.boot = writer.head.boot + 1 + u32::from(state.has_unwritten_boot);
+        writer.follows_shutdown = state.is_shut_down && !state.has_unwritten_boot;
         // The crash can have lost a zone change, which a producer that outlives it does not repeat.
         writer.pending_zone = (state.is_zone_observed || state.has_unwritten_boot || has_crashed).then(Name::default);
         writer.previous_boot_end_time = writer.head.monotonic_time;
@@ -628,6 +633,7 @@ impl ChainWriter {
                 first_monotonic_time,
                 last_monotonic_time,
             });
+            self.overflow_entry_count += 1;
             // An empty schema entry keeps exports from using the definition that a refused one replaced.
             for event_type in &std::mem::take(&mut self.refused_schema_types) {
                 self.append_event(&Event { event_type, retained: true, ..Event::default() });
@@ -819,6 +825,14 @@ impl ChainWriter {
 
     pub fn get_durable_count(&self) -> u64 {
         self.durable_count
+    }
+
+    pub fn follows_shutdown(&self) -> bool {
+        self.follows_shutdown
+    }
+
+    pub fn get_overflow_entry_count(&self) -> u64 {
+        self.overflow_entry_count
     }
 
     pub fn get_refused_event_count(&self) -> u64 {

@@ -105,8 +105,9 @@ pub enum InputState {
 impl<'a> Event<'a> {
     /// Checks the format's limits, and that the type is not reserved.
     pub fn validate(&self) -> Result<(), RecordError> {
-        let is_schema = || self.retained && self.event_type.starts_with(ChannelSchema::TYPE_PREFIX);
-        if system::is_system_type(self.event_type) && !is_schema() {
+        let prefixes = [ChannelSchema::TYPE_PREFIX, system::CONFIRMATION_PREFIX];
+        let is_permitted = || self.retained && prefixes.iter().any(|prefix| self.event_type.starts_with(prefix));
+        if system::is_system_type(self.event_type) && !is_permitted() {
             return Err(RecordError::ReservedType(self.event_type.chars().take(64).collect()));
         }
         Ok(self.to_entry(Header::default(), "", SaltSeed([0; 16])).validate()?)

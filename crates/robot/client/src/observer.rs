@@ -25,7 +25,13 @@ pub struct RobotStatus {
     pub robot: Name,
     pub chain: ChainId,
     pub boot: u32,
+    /// The previous boot ended with `cbb.shutdown`, so it lost no entry.
+    #[serde(default)]
+    pub follows_shutdown: bool,
     pub last_sequence: u64,
+    /// Entries with a lower sequence number outlast a crash.
+    #[serde(default)]
+    pub durable_entry_count: u64,
     pub zone: Name,
     pub is_connected: bool,
     /// The node that the live lane sends to.
@@ -42,6 +48,8 @@ pub struct RobotStatus {
     pub spool_limit_bytes: u64,
     /// Events that were refused for lack of space, or reported as dropped.
     pub refused_event_count: u64,
+    #[serde(default)]
+    pub overflow_entry_count: u64,
     /// The size of all segments sent, resends included.
     pub sent_bytes: u64,
     /// How often the live lane changed replica because an answer was late or a refusal.

@@ -310,13 +310,18 @@ impl Robot {
         let (head, spool_error) = (recording.chain.get_head().clone(), recording.spool_error.clone());
         let (refused_event_count, spool_limit_bytes) =
             (recording.chain.get_refused_event_count(), recording.chain.get_spool_limit());
+        let (durable_entry_count, overflow_entry_count) =
+            (recording.chain.get_durable_count(), recording.chain.get_overflow_entry_count());
+        let follows_shutdown = recording.chain.follows_shutdown();
         drop(recording);
         let uplink = shared.uplink.lock();
         RobotStatus {
             robot: shared.config.name.clone(),
             chain: head.chain,
             boot: head.boot,
+            follows_shutdown,
             last_sequence: head.sequence,
+            durable_entry_count,
             zone: head.zone,
             is_connected: uplink.live_node.is_some(),
             node: uplink.live_node.as_ref().map(|node| node.id),
@@ -328,6 +333,7 @@ impl Robot {
             spool_bytes: uplink.index.get_file_bytes(),
             spool_limit_bytes,
             refused_event_count,
+            overflow_entry_count,
             sent_bytes: shared.sent_bytes.load(Ordering::Relaxed),
             hedge_count: uplink.hedge_count,
             spool_error,

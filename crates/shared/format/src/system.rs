@@ -24,6 +24,8 @@ pub const SHUTDOWN: &str = "cbb.shutdown";
 pub const OVERFLOW: &str = "cbb.overflow";
 /// The type of [`SystemEvent::Key`].
 pub const KEY: &str = "cbb.key";
+/// Precedes a type. Such a retained entry states that the last retained one of that type and its source is in force.
+pub const CONFIRMATION_PREFIX: &str = "cbb.confirm:";
 
 const ED25519_ALGORITHM: u8 = 1;
 

@@ -68,13 +68,13 @@ class TopicRecorder:
             reader.close()
         is_discovery_complete = time.monotonic() - self._start_time > DISCOVERY_SECONDS
         if not is_discovery_complete and not all(map(self._node.count_publishers, self.topics)):
-            self._report_loss(self._start_time)
+            self._report_loss(self.topics, self._start_time)
         self._readers.clear()
 
     def check_recorder(self) -> None:
-        """Find the schemas and latched messages that the agent lacks, to record them again.
+        """Find the schemas and latched messages that must be recorded again, or confirmed.
 
-        A recorder that uses an agent needs this. Call it from the node's executor.
+        Call it periodically from the node's executor.
         """
         self._record_messages()
         self._retained_entries.find_refused_entries()
@@ -98,10 +98,10 @@ class TopicRecorder:
             self._log_error(
                 f"the node did not run for {self._discovery_time - previous_time:.1f} s"
             )
-            self._report_loss(previous_time)
+            self._report_loss(self.topics, previous_time)
         for topic in self.topics:
             if not self._update_reader(topic):
-                self._report_loss(previous_time - DISCOVERY_SECONDS)
+                self._report_loss([topic], previous_time - DISCOVERY_SECONDS)
         self._retained_entries.retry_entries()
 
     def _update_reader(self, topic: str) -> bool:
@@ -137,7 +137,9 @@ class TopicRecorder:
             reader.update_subscriptions(endpoints)
         return len(type_names) == 1 or not publishers
 
-    def _report_loss(self, start_time: float) -> None:
+    def _report_loss(self, topics: Iterable[str], start_time: float) -> None:
+        for topic in topics:
+            self._retained_entries.mark_outdated(topic)
         self._recorder.report_dropped_events(0, time.monotonic() - start_time)
 
     def _log_error(self, message: str) -> None:

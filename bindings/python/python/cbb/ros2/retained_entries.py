@@ -1,6 +1,7 @@
 """Records schemas and latched messages again until the recorder has accepted them.
 
 A publisher sends a latched message once. If it is refused, its successor may never come.
+After an overflow, a latched message is known to be in force only once it is confirmed.
 """
 
 import contextlib
@@ -14,15 +15,24 @@ from cbb import CbbError, Receipt, Recorder
 from cbb.ros2.schemas import read_definition
 
 RETRY_INTERVAL_SECONDS = 2.0
-# An accepted entry of this age is durable, so that it outlasts a crash of the agent.
-DURABILITY_SECONDS = 5.0
+
+EntryRecorder = Callable[[float | None], Receipt | None]
+"""Records one entry. It takes the age of a repetition in seconds, or None the first time."""
 
 
 @dataclasses.dataclass
 class _Entry:
-    record: Callable[[], Receipt | None]
+    record: EntryRecorder
+    publication_time: float | None
+    """None if the entry stands for no event of the present chain."""
+    is_current: bool
+    """It is the whole message, and no later one of its topic can have been lost."""
     attempt_time: float = 0.0
     is_refused: bool = False
+    max_sequence: int | None = None
+    """The last sequence number in the first status after the attempt."""
+    is_durable: bool = False
+    needs_confirmation: bool = False
 
 
 class RetainedEntries:
@@ -33,14 +43,19 @@ class RetainedEntries:
         self._log_error = log_error
         self._entries: dict[tuple[str, str | None], _Entry] = {}
         self._status: Mapping[str, Any] | None = None
-        self._status_time = time.monotonic()
+        self._overflow_time = time.monotonic()
 
     def record_entry(
-        self, event_type: str, source: str | None, record: Callable[[], Receipt | None]
+        self,
+        event_type: str,
+        source: str | None,
+        record: EntryRecorder,
+        publication_time: float | None = None,
+        is_current: bool = False,
     ) -> Receipt | None:
         """Call `record` now, and again if its entry is refused before another replaces it."""
-        self._entries[event_type, source] = _Entry(record)
-        return self._attempt_recording(event_type, self._entries[event_type, source])
+        entry = self._entries[event_type, source] = _Entry(record, publication_time, is_current)
+        return self._attempt_recording(event_type, entry, None)
 
     def record_schema(self, topic: str, type_name: str) -> None:
         """Record the definition of `type_name` as the schema of the event type `topic`."""
@@ -52,7 +67,12 @@ class RetainedEntries:
             encoding="ros2msg",
             data=read_definition(type_name).encode(),
         )
-        self.record_entry(f"cbb.schema:{topic}", None, record)
+        self.record_entry(f"cbb.schema:{topic}", None, lambda _: record())
+
+    def mark_outdated(self, topic: str) -> None:
+        """Confirm none of the present entries of `topic`, whose successors may be lost."""
+        for (event_type, _), entry in self._entries.items():
+            entry.is_current &= event_type != topic
 
     def find_refused_entries(self) -> None:
         """Find the entries that the agent has refused after their calls returned."""
@@ -66,23 +86,50 @@ class RetainedEntries:
         due_time = time.monotonic() - RETRY_INTERVAL_SECONDS
         for (event_type, _), entry in self._entries.items():
             if entry.is_refused and entry.attempt_time <= due_time:
-                self._attempt_recording(event_type, entry)
+                # The age makes the span from the publication to the late entry incomplete.
+                age = time.monotonic() - entry.publication_time if entry.publication_time else 0.0
+                self._attempt_recording(event_type, entry, age)
 
     def update_status(self, status: Mapping[str, Any]) -> None:
-        """Find the accepted entries that a restarted agent, which answered `status`, may lack."""
-        has_new_chain, has_new_boot = (
-            self._status is not None and status[key] != self._status[key]
-            for key in ("chain", "boot")
-        )
-        for entry in self._entries.values():
-            is_durable = entry.attempt_time < self._status_time - DURABILITY_SECONDS
-            entry.is_refused |= has_new_chain or (has_new_boot and not is_durable)
-        self._status, self._status_time = status, time.monotonic()
+        """Find the entries that a restart may have lost, and confirm the others after an overflow.
 
-    def _attempt_recording(self, event_type: str, entry: _Entry) -> Receipt | None:
+        `status` must have been requested after the last attempt.
+        """
+        previous, self._status = self._status or {**status, "overflow_entry_count": 0}, status
+        has_new_chain, has_new_boot, has_new_overflow = (
+            status[key] != previous[key] for key in ("chain", "boot", "overflow_entry_count")
+        )
+        is_clean_restart = status["boot"] == previous["boot"] + 1 and status["follows_shutdown"]
+        # The previous boot can have ended with an overflow.
+        can_have_overflow = has_new_overflow or has_new_boot
+        if can_have_overflow:
+            self._overflow_time = time.monotonic()
+        for entry in self._entries.values():
+            if has_new_chain:
+                entry.is_refused, entry.publication_time = True, None
+            entry.is_refused |= has_new_boot and not (is_clean_restart or entry.is_durable)
+            if entry.max_sequence is None:
+                entry.max_sequence = status["last_sequence"]
+            entry.is_durable |= status["durable_entry_count"] > entry.max_sequence
+            entry.needs_confirmation |= can_have_overflow
+        self.find_refused_entries()
+        if time.monotonic() - self._overflow_time >= RETRY_INTERVAL_SECONDS:
+            self._confirm_entries()
+
+    def _confirm_entries(self) -> None:
+        for (event_type, source), entry in self._entries.items():
+            is_stored = entry.is_durable and not entry.is_refused
+            if entry.needs_confirmation and entry.is_current and is_stored:
+                entry.needs_confirmation = False
+                self._recorder.record(f"cbb.confirm:{event_type}", source=source, retained=True)
+
+    def _attempt_recording(
+        self, event_type: str, entry: _Entry, age: float | None
+    ) -> Receipt | None:
         entry.attempt_time, entry.is_refused = time.monotonic(), False
+        entry.max_sequence, entry.is_durable = None, False
         try:
-            return entry.record()
+            return entry.record(age)
         except CbbError as error:
             entry.is_refused = True
             self._log_error(f"cannot record type={event_type}: {error}")

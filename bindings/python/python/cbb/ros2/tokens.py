@@ -152,7 +152,10 @@ class RecordingPublisher:
             receipt = None
             if self._is_latched:
                 receipt = self._retained_entries.record_entry(
-                    self._topic, self._source, record_event
+                    self._topic,
+                    self._source,
+                    lambda age: record_event(age=age or 0.0),
+                    time.monotonic(),
                 )
             else:
                 try:

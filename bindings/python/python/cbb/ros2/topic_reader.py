@@ -31,6 +31,8 @@ from cbb.ros2.unlisted_publishers import UnlistedPublishers
 
 # Above 5,000 samples Fast DDS discards the newest, which leaves no gap in the sequence numbers.
 SUBSCRIPTION_DEPTH = 4000
+# The record format's limit. The entry of a larger message has no payload.
+MAX_PAYLOAD_BYTES = 8 << 20
 
 
 class _Sample(NamedTuple):
@@ -240,17 +242,19 @@ class TopicReader:
 
     def _record_latched_message(self, message: Message, source: str) -> None:
         fields: dict[str, Any] = {"source": source, "retained": True}
-        is_repetition = False
 
-        def record_entry() -> Receipt | None:
-            nonlocal is_repetition
-            if is_repetition:
-                # It restores the value in force. Its pose may be outdated by now.
-                return self._recorder.record(self._topic, message.payload, observed=True, **fields)
-            is_repetition = True
-            return self._record_event(message, **fields)
+        def record_entry(age: float | None) -> Receipt | None:
+            if age is None:
+                return self._record_event(message, **fields)
+            # It restores the value in force. Its pose may be outdated by now.
+            return self._recorder.record(
+                self._topic, message.payload, observed=True, age=age, **fields
+            )
 
-        self._retained_entries.record_entry(self._topic, source, record_entry)
+        is_whole = len(message.payload) <= MAX_PAYLOAD_BYTES
+        self._retained_entries.record_entry(
+            self._topic, source, record_entry, message.time, is_current=is_whole
+        )
 
     def _decode_message(self, message: Message) -> Any:
         try:
@@ -266,6 +270,7 @@ class TopicReader:
 
     def _report_loss(self, message_count: int, start_time: float, cause: str) -> None:
         self._log_error(cause)
+        self._retained_entries.mark_outdated(self._topic)
         self._recorder.report_dropped_events(message_count, time.monotonic() - start_time + 0.001)
 
     def _log_error(self, cause: str) -> None:

@@ -268,6 +268,46 @@ fn retained_value_is_known_only_across_an_unbroken_chain() {
 }
 
 #[test]
+fn confirmation_restores_a_retained_value_after_an_overflow_but_not_after_a_hole() {
+    let is_confirmed = |event_type, confirmation_time, has_hole: bool| {
+        let mut last_sequence = 0;
+        let Robot { record, segments, .. } = create_robot("cart", |robot| {
+            record_limit(robot, 1000);
+            for time in [2000, 3000, 4000] {
+                if time == confirmation_time {
+                    robot.record(at(time), Input { is_retained: true, ..Input::new(event_type) });
+                } else if time == 3000 {
+                    last_sequence = robot.record(at(time), Input::new("tick")).sequence;
+                    robot.record_system(at(time), &OVERFLOW);
+                }
+            }
+        });
+        let finding = cbb_evidence::FindingRecord {
+            id: None,
+            kind: FindingKind::RetainedUnconfirmed,
+            robot: record.name.clone(),
+            chain: Some(parse(&segments[0]).chain),
+            sequence: Some(if has_hole { last_sequence } else { 0 }),
+            last_sequence: Some(last_sequence),
+            other_robot: None,
+            blames_robot: false,
+            detail: String::new(),
+            reported_at: None,
+        };
+        let robots = vec![RobotEvidence { segments, findings: vec![finding], ..RobotEvidence::new(record) }];
+        let evidence = Evidence { header: create_header(select(10_000, 14_000)), robots };
+        let answer = evaluate(evidence, DecodeOptions::default(), &Serial).unwrap();
+        let findings = &answer.get_summary().findings;
+        assert_eq!(&verify(&export(&answer), 0).unwrap().answer.get_summary().findings, findings);
+        findings.is_empty()
+    };
+    assert!(is_confirmed("cbb.confirm:speed_limit", 4000, false));
+    assert!(!is_confirmed("cbb.confirm:speed_limit", 4000, true));
+    assert!(!is_confirmed("cbb.confirm:speed_limit", 2000, false));
+    assert!(!is_confirmed("cbb.confirm:map", 4000, false));
+}
+
+#[test]
 fn coverage_follows_the_order_of_chains_and_needs_a_quorum() {
     let summary = evaluate_coverage().get_summary().clone();
     assert_eq!(summary.covered, ["reused-sequences", "reversed", "revoked"]);
