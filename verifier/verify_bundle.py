@@ -1143,6 +1143,8 @@ def form_runs(segments: list[Segment]) -> list[Run]:
 
 # From the strongest to the weakest.
 TIME_BASES = ("proven", "estimated", "unanchored", "wall_clock")
+# In an estimated boot, a receipt counts as this much later.
+RECEIPT_DELAY_NS = 5 * 10**9
 
 
 def compute_drift(elapsed: int) -> int:
@@ -1153,6 +1155,7 @@ class Anchor(NamedTuple):
     monotonic_time: int
     interval: Interval
     is_proven: bool = False
+    is_seal_estimate: bool = False
 
     def is_beacon(self) -> bool:
         return self.is_proven and self.interval.earliest != MIN
@@ -1202,7 +1205,8 @@ def attach_anchors(robot: Robot, header: Header) -> None:
             for seal in run.get_end_seals():
                 if estimate := seal.time_estimate:
                     bounds = widen_estimate(estimate) if header.version > 2 else estimate
-                    last_entry.anchors.append(Anchor(seal.monotonic_time, bounds))
+                    anchor = Anchor(seal.monotonic_time, bounds, is_seal_estimate=True)
+                    last_entry.anchors.append(anchor)
 
 
 @dataclass
@@ -1221,11 +1225,14 @@ class Boot:
 
     def carry_anchors(self, backwards: bool, is_local: bool = False) -> None:
         lower = upper = Anchor(0, Interval())
+        omits_seals = is_local and any(a.is_beacon() for e in self.entries for a in e.anchors)
         for index in sorted(range(len(self.entries)), reverse=backwards):
             now = self.entries[index].monotonic_time
             anchors = self.entries[index].anchors
             if is_local:
                 anchors = [it for it in anchors if not it.is_proven or it.is_beacon()]
+            if omits_seals:
+                anchors = [it for it in anchors if not it.is_seal_estimate]
             if is_local and any(anchor.is_beacon() for anchor in anchors):
                 carried = Interval(lower.carry_to(now).earliest, upper.carry_to(now).latest)
                 self.intervals[index] = self.intervals[index].intersect(carried)
@@ -1260,7 +1267,10 @@ class Boot:
         self.carry_anchors(backwards=True)
         has_lower_anchor = self.has_lower_anchor()
         if has_lower_anchor and header.version > 2 and not self.has_empty_interval():
-            self.intervals = list(self.proven_bounds)
+            self.intervals = [
+                Interval(earliest, saturate_time(latest + RECEIPT_DELAY_NS))
+                for earliest, latest in self.proven_bounds
+            ]
             self.carry_anchors(backwards=False, is_local=True)
             self.carry_anchors(backwards=True, is_local=True)
         elif not has_lower_anchor and header.version > 1:
@@ -1496,6 +1506,16 @@ def find_cause(robot: Robot, chain: bytes, first: int, last: int, default: str) 
     return next((reason for reason in causes if reason in reasons), default)
 
 
+REASONS = (
+    *("not_sealed", "backlog_pending", "gap", "fork", "overflow", "unclean_restart"),
+    *("replicas_unavailable", "recorder_loss", "expired", "time_unknown"),
+)
+
+
+def get_span_order(span: MissingSpan) -> tuple[int, int, int]:
+    return span.interval.earliest, REASONS.index(span.reason), span.interval.latest
+
+
 def is_revoked_hole(robot: Robot, chain: bytes, first: int, last: int) -> bool:
     return any(
         sum(first <= entry.sequence <= last for entry in branch.entries) == last - first + 1
@@ -1518,7 +1538,8 @@ def find_fork_sequence(robot: Robot, chain: bytes) -> int | None:
 LOSS_TYPES = {f"cbb.loss:{4**exponent}" for exponent in range(17)}
 
 
-def find_entry_before_loss(trunk: list[Entry], loss: Entry, version: int) -> Entry | None:
+def find_loss_start(trunk: list[Entry], loss: Entry, version: int) -> tuple[Entry | None, int]:
+    """Return the entry before `loss` began, and how far it reaches before its chain, or MAX."""
     first_time = int.from_bytes(loss.payload or b"", "little")
     age_ns = max(0, loss.monotonic_time - first_time)
     if version > 2 and first_time == 0:
@@ -1527,10 +1548,27 @@ def find_entry_before_loss(trunk: list[Entry], loss: Entry, version: int) -> Ent
     start = min(loss.monotonic_time, MAX) - (age_ms * 10**6 if age_ms < 2**32 - 1 else MAX)
     earlier = [e for e in trunk if e.sequence < loss.sequence]
     earlier = [e for e in earlier if (e.boot, e.monotonic_time) <= (loss.boot, start)]
+    time = Anchor(loss.monotonic_time, loss.time).carry_to(start).earliest
     if version > 2 and earlier and earlier[-1].boot < loss.boot:
-        time = Anchor(loss.monotonic_time, loss.time).carry_to(start).earliest
         earlier = [entry for entry in earlier if entry.time.earliest <= time]
-    return earlier[-1] if earlier else None
+    return earlier[-1] if earlier else None, time if age_ms < 2**32 - 1 else MAX
+
+
+def find_expired_holes(robot: Robot, chain: bytes) -> Iterator[tuple[Entry | None, int | None]]:
+    """Yield the first entry and the end of each expired hole of a forked chain. None is open."""
+    entries = [entry for branch in get_sealed_branches(robot, chain) for entry in branch.entries]
+    entries.sort(key=lambda entry: (entry.time.earliest, entry.sequence), reverse=True)
+    for entry in entries:
+        if entry.predecessor is None and entry.sequence > 0:
+            last, latest = entry.sequence - 1, entry.time.latest
+            earlier = (e for e in entries if e.sequence <= last and e.time.earliest <= latest)
+            previous = next(earlier, None)
+            first = min(previous.sequence + 1, last) if previous else 0
+            if find_cause(robot, chain, first, last, "fork") == "expired":
+                yield previous, latest
+    next_sequence = max(entry.sequence for entry in entries) + 1
+    if find_cause(robot, chain, next_sequence, MAX_U64, "fork") == "expired":
+        yield entries[0], None
 
 
 def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[MissingSpan]:
@@ -1544,8 +1582,9 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
         end = MAX
     spans, chain_start = [], find_chain_start(robot, chain, header.version)
 
-    def add_span(from_entry: Entry | None, latest: int, reason: str) -> None:
-        earliest = max(from_entry.time.earliest if from_entry else start, chain_start.time)
+    def add_span(from_entry: Entry | None, latest: int, reason: str, min_time: int = MAX) -> None:
+        min_time = min(min_time, chain_start.time)
+        earliest = max(from_entry.time.earliest if from_entry else start, min_time)
         spans.extend(clip_spans([MissingSpan(Interval(earliest, latest), reason)], [window]))
 
     previous: Entry | None = None
@@ -1566,19 +1605,27 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
         elif entry.type == "cbb.overflow":
             add_span(linked, entry.time.latest, "overflow")
         if entry.type in LOSS_TYPES and entry.payload and len(entry.payload) == 8:
-            add_span(
-                find_entry_before_loss(trunk, entry, header.version), entry.time.latest, "overflow"
-            )
+            before_loss, loss_start = find_loss_start(trunk, entry, header.version)
+            add_span(before_loss, entry.time.latest, "overflow", loss_start)
         previous, next_sequence = entry, entry.sequence + 1
     expired_payloads = robot.record.expired_payloads
     if header.version < 3:
         defects = (d for d in robot.record.defects if d.reason == "expired")
         expired_payloads = [(d.chain, d.first_sequence, d.last_sequence) for d in defects]
-    for expired_chain, first, last in expired_payloads:
-        expired = [e for e in trunk if expired_chain == chain and first <= e.sequence <= last]
-        if expired:
-            add_span(expired[0], expired[-1].time.latest, "expired")
     add_span(previous, end, find_cause(robot, chain, next_sequence, MAX_U64, "not_sealed"))
+    fork_sequence, expiring_branches = find_fork_sequence(robot, chain), [trunk]
+    if fork_sequence is not None and trunk and header.version > 2:
+        expiring_branches = [branch.entries for branch in sealed_branches]
+        spans[:] = [span for span in spans if span.reason != "expired"]
+        later_chains = chains[chain_index + 1 :]
+        for from_entry, latest in find_expired_holes(robot, chain):
+            open_end = later_chains[0].registered_at if later_chains else MAX
+            add_span(from_entry, open_end if latest is None else latest, "expired")
+    for expired_chain, first, last in expired_payloads:
+        for entries in expiring_branches:
+            expired = [e for e in entries if expired_chain == chain and first <= e.sequence <= last]
+            if expired:
+                add_span(expired[0], expired[-1].time.latest, "expired")
     for defect in list_revocation_defects(robot, chain):
         first, last = defect.first_sequence, defect.last_sequence
         revoked = [e for e in trunk if first <= e.sequence <= last]
@@ -1586,7 +1633,6 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
             revoked += [e for e in trunk if e.predecessor is revoked[-1]]
             add_span(revoked[0].predecessor or revoked[0], revoked[-1].time.latest, "not_sealed")
 
-    fork_sequence = find_fork_sequence(robot, chain)
     if fork_sequence is not None:
         common = [entry for entry in trunk if entry.sequence < fork_sequence]
         if not robot.state.is_available:
@@ -1910,6 +1956,9 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
                     track.zone, track.overlap, track.is_point_linked = "", UNKNOWN, False
                 if is_overflow:
                     own.has_all_entries = unreported.has_all_entries = False
+            is_new_vehicle = is_of_vehicle(entry) and entry.subjects[0] not in vehicles
+            if is_strict and has_passed_window and is_new_vehicle:
+                continue
             has_passed_window |= window.is_before(entry.time)
             changed = entry if entry.predecessor is previous else previous
             is_zone_of_site |= previous.zone != entry.zone and changed.time.latest >= arrival
@@ -2751,7 +2800,7 @@ def build_json_report(report: Report) -> dict[str, Any]:
         "incomplete": [
             {"robot": robot.record.name, "reason": reason, "from": span.earliest, "to": span.latest}
             for robot in report.robots
-            for span, reason in sorted(robot.missing_spans)
+            for span, reason in sorted(robot.missing_spans, key=get_span_order)
         ],
         "roster_witnessed_at": report.roster_witness_time,
         **{
@@ -2902,7 +2951,7 @@ def describe_coverage(report: Report) -> Iterator[Statement]:
         text = "Each missing span is missing for the stated reason."
         yield Statement("attested", "reasons", text)
     for robot in report.robots:
-        for span in sorted(robot.missing_spans):
+        for span in sorted(robot.missing_spans, key=get_span_order):
             start, end = map(format_time, span.interval)
             text = f"{robot.record.name} is incomplete from {start} to {end} ({span.reason})."
             yield Statement("missing", "incomplete", text)

@@ -2,13 +2,17 @@
 
 use std::ops::Range;
 
-use cbb_format::AnchorSummary;
+use cbb_format::{AnchorSummary, NANOSECONDS_PER_SECOND};
 use cbb_spill::SpillVec;
 use serde::{Deserialize, Serialize};
 
 use crate::{ChainEntry, EntryKind, EntryTime, Interval, TimeBasis, to_signed_time};
 
 const PARTS_PER_MILLION: u64 = 1_000_000;
+
+/// In a boot with an anchor, a receipt counts as this much later. Replicas and the log can have different receipts
+/// of a resent segment, so they must decide a bound only if the anchors are slower than a robot's failover.
+pub const RECEIPT_DELAY_NS: i64 = 5 * NANOSECONDS_PER_SECOND;
 
 /// The assumptions about robot clocks under which estimated bounds hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +116,8 @@ pub struct Anchor {
     pub interval: Interval,
     /// Whether `interval` bounds the entry at `index` whatever the robot's clocks read.
     pub is_proven: bool,
+    /// Whether `interval` is what the robot derived from an earlier anchor entry.
+    pub is_seal_estimate: bool,
     /// If set, every boot from this one to the entry's read one monotonic clock.
     pub first_boot: Option<u32>,
 }
@@ -119,12 +125,26 @@ pub struct Anchor {
 impl Anchor {
     /// The entry at `index` holds a beacon that did not exist before `earliest`.
     pub fn from_beacon(index: usize, monotonic_time: i64, earliest: i64) -> Self {
-        Self { index, monotonic_time, interval: Interval::new(earliest, i64::MAX), is_proven: true, first_boot: None }
+        Self {
+            index,
+            monotonic_time,
+            interval: Interval::new(earliest, i64::MAX),
+            is_proven: true,
+            is_seal_estimate: false,
+            first_boot: None,
+        }
     }
 
     /// The recorder received the entry at `index` no later than `latest`.
     pub fn from_receipt(index: usize, monotonic_time: i64, latest: i64) -> Self {
-        Self { index, monotonic_time, interval: Interval::new(i64::MIN, latest), is_proven: true, first_boot: None }
+        Self {
+            index,
+            monotonic_time,
+            interval: Interval::new(i64::MIN, latest),
+            is_proven: true,
+            is_seal_estimate: false,
+            first_boot: None,
+        }
     }
 
     /// Returns the bounds that a `cbb.anchor` entry gives: its beacon, and the two ends of its round trip.
@@ -139,11 +159,16 @@ impl Anchor {
 
     /// The robot measured `interval` at `monotonic_time`, in the boot of the entry at `index`.
     pub fn from_measurement(index: usize, monotonic_time: i64, interval: Interval) -> Self {
-        Self { index, monotonic_time, interval, is_proven: false, first_boot: None }
+        Self { index, monotonic_time, interval, is_proven: false, is_seal_estimate: false, first_boot: None }
     }
 
     fn is_beacon(&self) -> bool {
         self.is_proven && self.interval.earliest != i64::MIN
+    }
+
+    /// The seal of the entry at `index` states `interval`.
+    pub fn from_seal(index: usize, monotonic_time: i64, interval: Interval) -> Self {
+        Self { is_seal_estimate: true, ..Self::from_measurement(index, monotonic_time, interval) }
     }
 
     /// Every boot from `first_boot` to that of the entry at `index` read one monotonic clock.
@@ -294,8 +319,13 @@ impl Boot<'_> {
                 return Ok(());
             }
             // A query loads any number of the distant anchors and the receipts, so they only check the clock.
-            times.iter_mut().for_each(|time| time.interval = time.proven);
-            return self.apply_anchors(self.anchors.iter().filter(|it| !it.is_proven || it.is_beacon()), true, times);
+            for EntryTime { interval, proven, .. } in times.iter_mut() {
+                *interval = Interval::new(proven.earliest, proven.latest.saturating_add(RECEIPT_DELAY_NS));
+            }
+            // So do the seals, of which it has the one at each end of a run, unless there is no anchor entry.
+            let has_beacon = self.anchors.iter().any(Anchor::is_beacon);
+            let is_used = |it: &&Anchor| it.is_beacon() || !(it.is_proven || (has_beacon && it.is_seal_estimate));
+            return self.apply_anchors(self.anchors.iter().filter(is_used), true, times);
         }
         if !self.policy.trusts_wall_clock {
             times.iter_mut().for_each(|time| time.basis = TimeBasis::Unanchored);

@@ -1,6 +1,6 @@
 //! Finds the spans of a window in which a chain can have entries that the evidence lacks.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -116,16 +116,17 @@ pub fn find_missing_spans(
     window: Window,
 ) -> Vec<MissingSpan> {
     let mut spans = Vec::new();
-    let mut add_span = |reason, previous_index: Option<usize>, latest| {
+    let mut add_span = |reason, previous_index: Option<usize>, latest, min_time: i64| {
         let default_start = if entries.is_empty() { status.started_at } else { i64::MIN };
         let earliest = previous_index.map_or(default_start, |index| times[index].interval.earliest);
-        let earliest = earliest.max(status.earliest_event_time);
+        let earliest = earliest.max(min_time);
         let interval = Interval::new(earliest, latest);
         if !interval.is_empty() && interval.overlaps(window) {
             let span = Window { from: earliest.max(window.from), to: latest.min(window.to) };
             spans.push(MissingSpan { reason, span, previous_index });
         }
     };
+    let chain_start = status.earliest_event_time;
     let get_next_sequence = |index: Option<usize>| index.map_or(0, |index| entries[index].sequence.saturating_add(1));
 
     for (index, entry) in entries.iter().enumerate() {
@@ -139,31 +140,29 @@ pub fn find_missing_spans(
             }
         };
         if let Some(reason) = reason {
-            add_span(reason, previous_index, times[index].interval.latest);
+            add_span(reason, previous_index, times[index].interval.latest, chain_start);
         }
         if let EntryKind::Loss { age_ms } = entry.kind {
             let age_ns = if age_ms == u32::MAX { i64::MAX } else { i64::from(age_ms) * 1_000_000 };
             let start = (entry.boot, entry.monotonic_time.saturating_sub(age_ns));
             let earlier_count = entries[..index].partition_point(|entry| (entry.boot, entry.monotonic_time) <= start);
             let mut before = earlier_count.checked_sub(1);
+            let carry_back = |it: &ClockPolicy| it.carry(times[index].interval, entry.monotonic_time, start.1).earliest;
+            let start_time = status.loss_policy.as_ref().map(carry_back);
             // The monotonic clock of an earlier boot says nothing, so the intervals show how far the loss reaches.
-            if let Some(policy) = &status.loss_policy
+            if let Some(start) = start_time
                 && before.is_some_and(|before| entries[before].boot < entry.boot)
             {
-                let start = policy.carry(times[index].interval, entry.monotonic_time, start.1).earliest;
                 before = times[..earlier_count].partition_point(|time| time.interval.earliest <= start).checked_sub(1);
             }
-            add_span(Reason::Overflow, before, times[index].interval.latest);
+            // A loss of a known age can precede the chain.
+            let min_time = start_time.filter(|_| age_ms != u32::MAX).map_or(chain_start, |time| time.min(chain_start));
+            add_span(Reason::Overflow, before, times[index].interval.latest, min_time);
         }
     }
 
-    // Entries whose payloads have expired are still there, so they leave no hole.
-    for sequences in &status.expired_payloads {
-        let start = entries.partition_point(|entry| entry.sequence < *sequences.start());
-        let end = entries.partition_point(|entry| entry.sequence <= *sequences.end());
-        if start < end {
-            add_span(Reason::Expired, Some(start), times[end - 1].interval.latest);
-        }
+    for Range { start, end } in status.find_expired_payloads(entries) {
+        add_span(Reason::Expired, Some(start), times[end - 1].interval.latest, chain_start);
     }
 
     let last_index = entries.len().checked_sub(1);
@@ -171,7 +170,7 @@ pub fn find_missing_spans(
     let last_earliest = last_index.map_or(i64::MIN, |index| times[index].interval.earliest);
     let end = status.superseded_at.filter(|&time| time >= last_earliest).unwrap_or(i64::MAX);
     let tail_reason = status.explain_absence(get_next_sequence(last_index)..=u64::MAX, Reason::NotSealed);
-    add_span(tail_reason, last_index, end);
+    add_span(tail_reason, last_index, end, chain_start);
 
     // Entries of a revoked key are missing like a hole, from their predecessor to their successor.
     for defect in status.defects.iter().filter(|defect| defect.reason == Reason::NotSealed) {
@@ -180,17 +179,17 @@ pub fn find_missing_spans(
         if start < end {
             let first = start.saturating_sub(entries[start].is_linked.into());
             let last = if entries.get(end).is_some_and(|entry| entry.is_linked) { end } else { end - 1 };
-            add_span(Reason::NotSealed, Some(first), times[last].interval.latest);
+            add_span(Reason::NotSealed, Some(first), times[last].interval.latest, chain_start);
         }
     }
 
     let forks = status.defects.iter().filter(|defect| defect.reason == Reason::Fork);
     if let Some(fork_sequence) = forks.map(|defect| *defect.sequences.start()).min() {
         let common_count = entries.partition_point(|entry| entry.sequence < fork_sequence);
-        add_span(Reason::Fork, common_count.checked_sub(1), end);
+        add_span(Reason::Fork, common_count.checked_sub(1), end, chain_start);
         if !status.is_available {
             // This branch can be complete while only the unavailable replicas hold another.
-            add_span(Reason::ReplicasUnavailable, common_count.checked_sub(1), end);
+            add_span(Reason::ReplicasUnavailable, common_count.checked_sub(1), end, chain_start);
         }
     }
 
@@ -215,6 +214,15 @@ fn find_discontinuity(previous: &ChainEntry, entry: &ChainEntry) -> Option<Reaso
 }
 
 impl ChainStatus {
+    /// Returns the indexes of `entries` in each range of `expired_payloads` that has any. Such entries leave no hole.
+    pub fn find_expired_payloads(&self, entries: &[ChainEntry]) -> impl Iterator<Item = Range<usize>> {
+        let find_indexes = |sequences: &RangeInclusive<u64>| {
+            entries.partition_point(|entry| entry.sequence < *sequences.start())
+                ..entries.partition_point(|entry| entry.sequence <= *sequences.end())
+        };
+        self.expired_payloads.iter().map(find_indexes).filter(|indexes| !indexes.is_empty())
+    }
+
     /// Returns the reason for the absence of `sequences`, or `default` if no cause is known.
     pub fn explain_absence(&self, sequences: RangeInclusive<u64>, default: Reason) -> Reason {
         if !self.is_available {

@@ -73,6 +73,13 @@ pub struct Window {
     pub to: i64,
 }
 
+impl Window {
+    /// Returns the earliest receipt of an entry whose interval can overlap the window.
+    pub fn get_min_receipt(self) -> i64 {
+        self.from.saturating_sub(crate::RECEIPT_DELAY_NS)
+    }
+}
+
 /// What a bound depends on, ordered from the strongest basis to the weakest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -105,7 +112,7 @@ impl TimeBasis {
 /// The bounds on the true time of one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EntryTime {
-    /// The tightest bounds; always inside `proven`.
+    /// The bounds that locate the entry. They exceed `proven` only at the end, by at most [`crate::RECEIPT_DELAY_NS`].
     pub interval: Interval,
     /// The bounds that depend on no robot clock.
     pub proven: Interval,

@@ -19,7 +19,9 @@ mod relation;
 mod tournament;
 
 pub use area::{Area, EventRegion, OverlapCache, Region, ZoneMap};
-pub use clock::{Anchor, AnomalyCause, ChainStart, ClockAnomaly, ClockPolicy, Timeline, estimate_times};
+pub use clock::{
+    Anchor, AnomalyCause, ChainStart, ClockAnomaly, ClockPolicy, RECEIPT_DELAY_NS, Timeline, estimate_times,
+};
 pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans};
 pub use entry::{ChainEntry, EntryKind};
 pub use geometry::{Circle, Point, Polygon};

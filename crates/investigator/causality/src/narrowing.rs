@@ -128,9 +128,14 @@ pub fn list_undated_entries(
             && (span.earliest < window.from || span.latest > window.to)
             && !(wall_times[index][0].basis == TimeBasis::WallClock && wall_span.overlaps(window))
             && summaries[index].anchors.is_empty()
-            && !boot_bounds.contains(&index)
     };
-    narrowed.bracketed.clone().filter(is_undated).map(|index| summaries[index].range.sequences).collect()
+    let mut undated: SequenceSet =
+        narrowed.bracketed.clone().filter(is_undated).map(|index| summaries[index].range.sequences).collect();
+    // Only their ends give bounds, and three large summaries can hold most of a boot.
+    for SequenceRange { first, last } in boot_bounds.into_iter().map(|index| summaries[index].range.sequences) {
+        [first, last].into_iter().for_each(|sequence| undated.remove(SequenceRange::new(sequence, sequence)));
+    }
+    undated
 }
 
 /// Returns whether events can be lost between two linked summaries, each of one boot.

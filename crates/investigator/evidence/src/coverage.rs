@@ -8,6 +8,7 @@ use cbb_format::system::is_system_type;
 use cbb_format::{Seal, StreamClass};
 
 use crate::chain::{Branch, find_entry};
+use crate::fork_expiry::list_expired_spans;
 use crate::location::Locator;
 use crate::location_version_1::{is_selected_by_entries, is_selected_by_seals, read_silence};
 use crate::{BundleVersion, DecodedRobot, EvidenceError, EvidenceHeader, Incomplete, LastPose};
@@ -141,7 +142,19 @@ impl Assessor<'_> {
             let trunk =
                 robot.ordered_chains.get(chain_index).and_then(|chain| robot.list_sealed_branches(chain.id).next());
             let (entries, times) = trunk.map_or((&[][..], &[][..]), |trunk| (&trunk.entries, &trunk.timeline.times));
-            for mut span in find_missing_spans(entries, times, &self.get_chain_status(chain_index), self.window) {
+            let status = self.get_chain_status(chain_index);
+            let mut spans = find_missing_spans(entries, times, &status, self.window);
+            let is_forked = status.defects.iter().any(|defect| defect.reason == Reason::Fork);
+            if let Some(trunk) = trunk.filter(|_| is_forked && self.header.version >= BundleVersion::V3) {
+                spans.retain(|span| span.reason != Reason::Expired);
+                for (span, start) in
+                    list_expired_spans(&Vec::from_iter(robot.list_sealed_branches(trunk.chain)), &status)
+                {
+                    let span = MissingSpan { reason: Reason::Expired, span, previous_index: None };
+                    self.add_missing_span(span, start.map_or("", |location| robot.get_entry(location).zone()));
+                }
+            }
+            for mut span in spans {
                 if span.reason == Reason::BacklogPending && trunk.is_some_and(|it| self.is_revoked_hole(it, span)) {
                     span.reason = Reason::NotSealed;
                 }

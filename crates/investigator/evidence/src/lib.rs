@@ -17,6 +17,7 @@ mod event_order;
 mod evidence;
 mod excerpt;
 mod executor;
+mod fork_expiry;
 mod json;
 mod listing;
 mod location;

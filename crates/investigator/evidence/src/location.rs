@@ -224,6 +224,10 @@ impl<'a> Locator<'a> {
                         [&mut own, &mut unreported].into_iter().for_each(Tracker::unlink_history);
                     }
                 }
+                // The first entry after the window is the last that every route reads.
+                if is_strict && has_passed_window && get_vehicle(entry).is_some_and(|it| !vehicles.contains_key(it)) {
+                    continue;
+                }
                 has_passed_window |= time.is_after(window);
                 is_zone_of_site |= previous.replace((entry.zone(), time)).is_some_and(|(zone, previous_time)| {
                     let change_time = if branch.follows_predecessor(index) { time } else { previous_time };

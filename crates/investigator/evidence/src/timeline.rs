@@ -71,7 +71,7 @@ fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment], policy: &Clo
                 && !without_final_seal.iter().any(continues_run)
             {
                 let bounds = policy.convert_seal_estimate(estimate.into());
-                anchors[branch].push(Anchor::from_measurement(index, monotonic_time, bounds));
+                anchors[branch].push(Anchor::from_seal(index, monotonic_time, bounds));
             }
         }
     }

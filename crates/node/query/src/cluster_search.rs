@@ -71,7 +71,7 @@ impl Session {
         mut outcome: ScanOutcome,
         deadline: Instant,
     ) -> Result<Option<(Answer, EventList)>, QueryError> {
-        let has_more_candidates = outcome.best.matches.len() == outcome.best.limit && !outcome.is_timed_out;
+        let has_more_candidates = outcome.best.get_worst_match().is_some() && !outcome.is_timed_out;
         let mut positions = StreamSequences::new();
         for found in &outcome.best.matches {
             positions.entry(found.stream).or_default().insert(SequenceRange::new(found.sequence, found.sequence));

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::count::{CountField, Counter, MAX_ROW_COUNT, Tally};
 use crate::filter::EventFilter;
 use crate::scan::{Candidates, MAX_CONCURRENT_STREAMS, Progress, SCAN_DURATION, StreamFilter};
-use crate::service::{Service, ServiceError};
+use crate::service::{Service, ServiceError, get_holding_status};
 
 /// A replica replies once its tallies have this many rows.
 const MAX_REPLY_ROW_COUNT: usize = MAX_ROW_COUNT / 10;
@@ -110,12 +110,7 @@ impl Service {
         &CountedStream { stream, enrolled_at, ref sequences, is_forked }: &CountedStream,
     ) -> Result<StreamCount, ServiceError> {
         // Entries that the replica has lost since it reported them must not count as having no match.
-        let get_status = || {
-            let status = self.store.list_streams(stream.robot).into_iter().find(|status| status.key == stream);
-            let holds_all = |held: SequenceSet| sequences.subtract(&held).is_empty();
-            let status = status.filter(|status| holds_all(status.ranges.iter().map(|it| it.sequences).collect()));
-            status.ok_or(ServiceError::NotHeld)
-        };
+        let get_status = || get_holding_status(&self.store, &stream, sequences);
         let (window, policy) =
             (context.request.window, ClockPolicy::new(context.request.clock_error_bound_ns, enrolled_at));
         let is_forked = get_status()?.is_forked || is_forked;

@@ -9,14 +9,14 @@ use cbb_evidence::SkippedEntries;
 use cbb_format::{
     NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags, TimeInterval,
 };
-use cbb_storage::{BlockSummary, SearchInterrupt, StoreError, StreamIndex, StreamStatus};
+use cbb_storage::{BlockSummary, SearchInterrupt, Store, StoreError, StreamIndex, StreamStatus};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::messages::{ChainNeed, IndexLookup, Need, RobotNeed, Scope, StreamLookup, StreamSearch};
 use crate::pose_search::PoseSearch;
 use crate::presence_proof::{FetchedSeal, LookupInterrupt, PresenceProof};
 use crate::retained_search::add_retained;
-use crate::service::{Service, ServiceError, concatenate_records};
+use crate::service::{Service, ServiceError, concatenate_records, get_holding_status};
 use crate::type_filter::TypeFilter;
 use crate::window_search::{Block, find_proven_range, list_summaries, locate_window, narrow_to_records};
 use crate::zone_search::{ZoneChange, find_zone_change};
@@ -78,8 +78,12 @@ impl Service {
         let mut reply: Vec<Vec<StreamLookup>> = request.robots.iter().map(|_| Vec::new()).collect();
         // The ranges are read before the indexes, so every entry that they name is considered.
         let mut subjects = Vec::with_capacity(reply.len());
-        for (robot_index, robot) in request.robots.into_iter().enumerate() {
-            for status in self.store.list_streams(robot.robot) {
+        for (robot_index, mut robot) in request.robots.into_iter().enumerate() {
+            let statuses = self.store.list_streams(robot.robot);
+            if let Need::Entries(chains) = &mut robot.need {
+                chains.iter_mut().for_each(|need| add_links_to_trunk(need, &statuses));
+            }
+            for status in statuses {
                 if is_long && !matches!(robot.need, Need::Bystander | Need::Entries(_) | Need::Ranges) {
                     let entry_count = skip_unreadable(self.count_entries(&status, scope.window).await)?;
                     check_entry_count(entry_count.unwrap_or(0), scope)?;
@@ -102,6 +106,7 @@ impl Service {
             let outcomes = self.store.search_readable_streams(requests, Some(deadline), look_up).await?;
             let mut repetitions = Vec::new();
             for (subject, (outcome, unreadable)) in shared.iter().zip(outcomes) {
+                check_ranges(&self.store, &subject.status)?;
                 let mut lookup = match outcome {
                     Outcome::Irrelevant if unreadable.is_empty() => continue,
                     Outcome::Irrelevant => describe_stream(&subject.status, Some(StreamSearch::default())),
@@ -210,6 +215,23 @@ fn exclude_unreadable(search: &mut StreamSearch, unreadable: &[Summary]) {
 fn describe_stream(status: &StreamStatus, search: Option<StreamSearch>) -> StreamLookup {
     let (stream, ranges) = (status.key, status.ranges.clone());
     StreamLookup { stream, ranges, recent_heads: Vec::new(), head_received_at: None, search: search.map(Box::new) }
+}
+
+/// Fails if `store` has lost an entry of `status`, as a search that finds a damaged index does. The coordinator
+/// would otherwise take that search for one of all these ranges, and the lost entries for holes.
+fn check_ranges(store: &Store, status: &StreamStatus) -> Result<(), ServiceError> {
+    get_holding_status(store, &status.key, &status.ranges.iter().map(|range| range.sequences).collect()).map(drop)
+}
+
+/// Adds the entries that link the salvaged or revoked ones of `need` to their sealed predecessor, whose anchors date them.
+fn add_links_to_trunk(need: &mut ChainNeed, statuses: &[StreamStatus]) {
+    let branches = statuses.iter().filter(|it| it.key.chain == need.chain && it.key.class != StreamClass::Sealed);
+    for held in branches.flat_map(|status| &status.ranges).map(|range| range.sequences) {
+        if let Some(needed) = need.sequences.get_ranges().iter().rev().find_map(|range| range.intersect(&held)) {
+            let last = if needed.last - held.first <= MAX_FORK_LINK_ENTRIES { needed.last } else { held.first };
+            need.sequences.insert(SequenceRange::new(held.first.saturating_sub(1), last));
+        }
+    }
 }
 
 fn look_up_entries(
@@ -323,7 +345,7 @@ fn look_up_window(
     let policy = scope.get_clock_policy(subject.enrolled_at);
     let (blocks, narrowed) = match subject.need {
         Need::ProvenWindow => {
-            let ranges = index.find_proven_ranges(scope.window.from, scope.window.to)?;
+            let ranges = index.find_proven_ranges(scope.window.get_min_receipt(), scope.window.to)?;
             (index.collect_blocks(&ranges, |_| true)?.into_iter().map(Block::Stored).collect(), Default::default())
         }
         _ => locate_window(index, scope.window, &policy)?,
@@ -460,4 +482,21 @@ fn look_up_window(
         add_retained(index, &mut search, start)?;
     }
     Ok(Some(search))
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_storage::testing::TestChain;
+
+    use super::*;
+    use crate::testing::open_store_with;
+
+    #[tokio::test(start_paused = true)]
+    async fn lookup_fails_once_the_store_has_lost_an_entry_of_its_status() {
+        let chain = TestChain::generate(1, 30);
+        let status = open_store_with(vec![chain.build_record(0, 19)]).await.list_streams(chain.stream.robot).remove(0);
+        assert!(check_ranges(&open_store_with(chain.build_records(10)).await, &status).is_ok());
+        let damaged = open_store_with(vec![chain.build_record(0, 9), chain.build_record(15, 29)]).await;
+        assert!(matches!(check_ranges(&damaged, &status), Err(ServiceError::NotHeld)));
+    }
 }

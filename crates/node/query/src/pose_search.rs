@@ -120,10 +120,12 @@ impl<'a> PoseSearch<'a> {
         let undated = records.clone().filter(|(it, boot)| [it.first.boot, it.last.boot] != [*boot; 2]);
         let can_be_bridge = subject.is_some() || run.iter().any(|it| !it.subjects.is_empty());
         let zone_sets = || run.chunk_by(|left, right| left.zones == right.zones);
-        let needs_poses = self.regions.iter().any(|region| zone_sets().any(|it| region.needs_poses(it[0])));
-        let needs_history = !self.regions.is_empty()
-            && self.placement.from == i64::MIN
-            && (can_be_bridge || (needs_poses && previous.is_none()));
+        // After a move, the zone can be that of the old site, and then decides nothing.
+        let has_moved = self.placement.from > i64::MIN;
+        let needs_poses =
+            self.regions.iter().any(|region| has_moved || zone_sets().any(|it| region.needs_poses(it[0])));
+        let needs_history =
+            !self.regions.is_empty() && !has_moved && (can_be_bridge || (needs_poses && previous.is_none()));
         let starts = [
             needs_history.then_some((SequenceRange::new(0, 0), MAX_HISTORY_ENTRIES)),
             previous.as_ref().filter(|_| needs_poses).map(|it| (it.range.sequences, MAX_LINKING_ENTRIES)),

@@ -4,10 +4,10 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_causality::{ClockPolicy, Interval, Window, estimate_summary_times, to_signed_time};
+use cbb_causality::{ClockPolicy, Interval, RECEIPT_DELAY_NS, Window, estimate_summary_times, to_signed_time};
 use cbb_control_state::Robot;
 use cbb_format::{
-    DecodedSegment, Entry, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary,
+    DecodedSegment, Entry, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
 };
 use cbb_platform::WorkClass;
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
@@ -40,7 +40,14 @@ pub(crate) struct Match {
     pub(crate) is_forked: bool,
 }
 
-/// The first or last matches in time, as many as a search returns.
+impl Match {
+    /// Returns whether `time` can rank the match. The anchors of a salvaged tail are in another stream.
+    fn is_ranked(&self) -> bool {
+        self.stream.class != StreamClass::Unsealed
+    }
+}
+
+/// The first or last matches in time, as many as a search returns, and all that only an evaluation can rank.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct BestMatches {
     pub(crate) matches: Vec<Match>,
@@ -72,12 +79,18 @@ impl BestMatches {
         if self.is_newest_first {
             self.matches.reverse();
         }
-        self.matches.truncate(self.limit);
+        let mut ranks = 0..;
+        self.matches.retain(|found| !found.is_ranked() || ranks.next() < Some(self.limit));
+    }
+
+    /// Returns the ranked match that a further one would replace, if there are `limit` of them.
+    pub(crate) fn get_worst_match(&self) -> Option<&Match> {
+        self.matches.iter().filter(|found| found.is_ranked()).nth(self.limit.checked_sub(1)?)
     }
 
     /// Returns the part of `window` in which a match can still be among the best.
     fn narrow(&self, window: Window) -> Window {
-        match self.matches.last().filter(|_| self.matches.len() == self.limit) {
+        match self.get_worst_match() {
             Some(last) if self.is_newest_first => Window { from: window.from.max(last.time.min(window.to)), ..window },
             Some(last) => Window { to: window.to.min(last.time.max(window.from)), ..window },
             None => window,
@@ -296,7 +309,8 @@ fn find_candidates(
     window: Window,
     is_newest_first: bool,
 ) -> Result<Progress, SearchInterrupt> {
-    let can_match = |summary: &Summary| summary.received_at >= window.from && filter.filter.can_match_block(summary);
+    let can_match =
+        |summary: &Summary| summary.received_at >= window.get_min_receipt() && filter.filter.can_match_block(summary);
     let (mut blocks, mut rest, mut byte_count) = (Vec::new(), Some(sequences), 0);
     for _ in 0..ROUND_BLOCKS {
         let Some(sequences) = rest.take_if(|_| byte_count < ROUND_BYTES) else {
@@ -394,7 +408,7 @@ impl Candidates {
         let policy = &self.filter.policy;
         // The record of a forked stream can be on another branch than the block.
         let (block, mut last_time, span) = if self.filter.is_forked {
-            let span = Interval::new(i64::MIN, record.received_at);
+            let span = Interval::new(i64::MIN, record.received_at.saturating_add(RECEIPT_DELAY_NS));
             (record, record.time_estimate.map_or(span, |it| policy.convert_seal_estimate(it.into())), span)
         } else {
             (&self.block, self.times[1], Interval::new(self.times[0].earliest, self.times[1].latest))
@@ -415,7 +429,7 @@ impl Candidates {
 
 #[cfg(test)]
 mod tests {
-    use cbb_format::{ChainId, StreamClass};
+    use cbb_format::ChainId;
 
     use super::*;
 
@@ -435,6 +449,23 @@ mod tests {
         let (expected, actual) =
             (before.intersect(after), candidates.estimate_time(&candidates.block, 0, monotonic_time));
         assert_eq!(actual.intersect(expected), expected);
+    }
+
+    #[test]
+    fn salvaged_matches_displace_no_other_and_are_never_dropped() {
+        let create = |class, sequence, time| Match {
+            time,
+            stream: StreamKey { robot: RobotId(1), chain: ChainId([1; 32]), class },
+            sequence,
+            is_forked: false,
+        };
+        for (is_newest_first, expected) in [(false, [3, 1]), (true, [2, 3])] {
+            let mut best = BestMatches { matches: Vec::new(), limit: 1, is_newest_first };
+            best.add([create(StreamClass::Unsealed, 3, 5)]);
+            assert_eq!(best.get_worst_match(), None);
+            best.add([create(StreamClass::Sealed, 1, 10), create(StreamClass::Sealed, 2, 20)]);
+            assert_eq!(Vec::from_iter(best.matches.iter().map(|found| found.sequence)), expected);
+        }
     }
 
     #[test]

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use cbb_consensus::Control;
-use cbb_format::{NodeId, SequenceRange, StoredRecord};
+use cbb_format::{NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
 use cbb_platform::{Platform, WorkClass};
 use cbb_stitch::Verdicts;
-use cbb_storage::{RecordPage, Store, StoreError};
+use cbb_storage::{RecordPage, Store, StoreError, StreamStatus};
 
 use crate::messages::{ContainsEntries, FindNames, NameField, ReadRecords};
 
@@ -84,4 +84,17 @@ pub(crate) fn concatenate_records(records: &[StoredRecord]) -> Bytes {
     let mut page = Vec::with_capacity(records.iter().map(StoredRecord::get_length).sum());
     records.iter().flat_map(StoredRecord::get_parts).for_each(|part| page.extend_from_slice(part));
     page.into()
+}
+
+/// Returns the status of `stream`, unless `store` lacks one of `sequences`.
+pub(crate) fn get_holding_status(
+    store: &Store,
+    stream: &StreamKey,
+    sequences: &SequenceSet,
+) -> Result<StreamStatus, ServiceError> {
+    let status = store.list_streams(stream.robot).into_iter().find(|status| status.key == *stream);
+    let holds_all = |held: SequenceSet| sequences.subtract(&held).is_empty();
+    status
+        .filter(|status| holds_all(status.ranges.iter().map(|it| it.sequences).collect()))
+        .ok_or(ServiceError::NotHeld)
 }

@@ -68,14 +68,18 @@ pub(crate) async fn find_proven_range(
     window: Window,
 ) -> Result<Option<SequenceRange>, StoreError> {
     let stream = &status.key;
-    let is_received_later = move |summary: &Summary| summary.received_at >= window.from;
+    let is_received_later = move |summary: &Summary| summary.received_at >= window.get_min_receipt();
     let Some(first) = store.find_first_block(stream, SequenceRange::ALL, is_received_later).await? else {
         return Ok(None);
     };
     let last = if status.is_forked {
         // An anchor of one branch does not date the entries of another.
         let find_last = move |index: &StreamIndex<'_>, _: &()| {
-            Ok(index.find_proven_ranges(window.from, window.to)?.iter().map(|range| range.sequences.last).max())
+            Ok(index
+                .find_proven_ranges(window.get_min_receipt(), window.to)?
+                .iter()
+                .map(|range| range.sequences.last)
+                .max())
         };
         store.search_streams(vec![(*stream, ())], find_last).await?.remove(0)
     } else {
@@ -93,7 +97,7 @@ pub(crate) fn locate_window(
     policy: &ClockPolicy,
 ) -> Result<(Vec<Block>, Narrowed), SearchInterrupt> {
     let narrow = |blocks: &[Block]| narrow_window(&list_summaries(blocks), window, policy);
-    let ranges = index.find_proven_ranges(window.from, window.to)?;
+    let ranges = index.find_proven_ranges(window.get_min_receipt(), window.to)?;
     if let [range @ ProvenRange { sequences, anchor_block: Some(block), .. }] = &ranges[..]
         && sequences.get_count() >= MIN_SPARSE_ENTRIES
         && let Some(anchor) = block.anchors.last()

@@ -76,7 +76,7 @@ async fn scoped_bundle_lacks_the_backlog_from_before_a_move() {
 
 #[tokio::test]
 async fn zone_of_the_old_site_excludes_no_moved_robot() {
-    let (cluster, robots) = (TestCluster::start().await, ["renamed", "unchanged"]);
+    let (cluster, robots) = (TestCluster::start().await, ["posed", "renamed", "unchanged"]);
     cluster.run("site create yard").await.assert_success();
     super::location::update_map(&cluster, &[("dock", -5, 5), ("aisle", 5, 20), ("office", 20, 30)]).await;
     for robot in robots {
@@ -90,13 +90,14 @@ async fn zone_of_the_old_site_excludes_no_moved_robot() {
     }
     close_window(&cluster, Timestamp::now(), &robots).await;
     record_event(&cluster, "renamed", json!({"type": "enter", "zone": "office"})).await;
-    for _ in 0..4 {
+    record_event(&cluster, "posed", json!({"type": "park", "pose": {"x": 25, "y": 0, "heading": 0}})).await;
+    for _ in 0..8 {
         close_window(&cluster, Timestamp::now(), &robots).await;
     }
     let window = close_window(&cluster, Timestamp::now(), &robots).await;
     cluster.run(&format!("export {window} --zone dock --output incident.cbb")).await.assert_success();
     for answer in [run_query(&cluster, &format!("{window} --zone dock")).await, run_query(&cluster, OFFLINE).await] {
-        assert_eq!((&answer["elsewhere"], &answer["unlocated"]), (&json!(["renamed"]), &json!(["unchanged"])));
+        assert_eq!((&answer["elsewhere"], &answer["unlocated"]), (&json!(["posed", "renamed"]), &json!(["unchanged"])));
     }
 }
 

@@ -123,6 +123,8 @@ async fn counts_an_event_once_although_its_bounds_include_a_move() {
 #[tokio::test]
 async fn counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it() {
     let cluster = start_with_robots("", &["keeping", "losing"]).await;
+    let start = Timestamp::now();
+    let earlier_window = close_window(&cluster, start, &["keeping", "losing"]).await;
     for robot in ["keeping", "losing"] {
         let (directory, image) = (cluster.get_path(robot), cluster.get_path(format!("{robot}-image")));
         let original_settings = std::fs::read_to_string(directory.join("robot.toml")).unwrap();
@@ -148,6 +150,10 @@ async fn counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it() {
         let restarted = if robot == "losing" { "losing-image" } else { robot };
         record_with(&cluster, restarted, "", &vec![json!({"type": "drive"}); 5]).await;
         assert_eq!(count_matches(&cluster, &format!("--robot {robot} --type impact")).await, [1; 2], "{robot}");
+        let filter = format!("--robot {robot} --type impact");
+        let expected = run_query(&cluster, &format!("{} {filter}", crate::robot_session::select_since(start))).await;
+        assert_eq!(run_search(&cluster, &filter).await["events"][0]["earliest"], expected["events"][0]["earliest"]);
+        assert_eq!(count_matches(&cluster, &format!("{earlier_window} {filter}")).await, [0; 2], "{robot}");
     }
 }
 

@@ -115,7 +115,11 @@ fn check_tightness(policy: ClockPolicy, applies: fn(&[Anchor], &Anchor, usize) -
         assert_eq!(timeline.anomalies, []);
         for (index, ((entry, time), true_time)) in entries.iter().zip(&timeline.times).zip(true_times).enumerate() {
             assert!(time.interval.contains(true_time), "{time:?} excludes {true_time}");
-            assert_eq!(time.interval.intersect(time.proven), time.interval);
+            let has_anchor =
+                anchors.iter().any(|it| entries[it.index].boot == entry.boot && it.interval.earliest != i64::MIN);
+            let delay = if has_anchor && !policy.carries_distant_anchors { cbb_causality::RECEIPT_DELAY_NS } else { 0 };
+            let bounds = Interval::new(time.proven.earliest, time.proven.latest.saturating_add(delay));
+            assert_eq!(time.interval.intersect(bounds), time.interval);
             for anchor in anchors
                 .iter()
                 .filter(|anchor| entries[anchor.index].boot == entry.boot && applies(&anchors, anchor, index))
@@ -164,6 +168,7 @@ fn extreme_values_give_ordered_intervals() {
             .collect();
         let anchors: Vec<_> = (0..6)
             .map(|index| Anchor {
+                is_seal_estimate: false,
                 index,
                 monotonic_time: draw(),
                 interval: Interval::new(draw(), draw()),

@@ -11,6 +11,7 @@ mod junction;
 mod location;
 mod parts;
 mod recorder_key;
+mod routes;
 
 use crate::at;
 use crate::incident::{record_incident, select_dock};
@@ -65,6 +66,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_location_cases(&witnessed);
     suite.add_expiry_cases();
     suite.add_discontinuity_cases();
+    suite.add_route_cases();
     suite.add_part_cases();
     suite.0
 }

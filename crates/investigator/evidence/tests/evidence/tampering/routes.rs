@@ -1,0 +1,173 @@
+//! Bundles whose answer must not depend on the entries and receipts that a route happens to load.
+//! The window is from second 10 to second 14.
+
+use cbb_causality::RECEIPT_DELAY_NS;
+use cbb_evidence::{Answer, DefectRecord, Interval, Reason, Redaction};
+use cbb_format::system::SystemEvent;
+use cbb_merkle::LogProofs;
+
+use super::Suite;
+use crate::location::{create_robot, record_reports};
+use crate::recorder::{evaluate_all, export_answer, parse, select};
+use crate::robot::{Input, Robot};
+use crate::{MILLISECOND, SECOND, at};
+
+fn get_brake_interval(robot: Robot) -> Interval {
+    let answer = evaluate_all(&[robot], select(10_000, 14_000));
+    let interval = answer.events().find(|event| event.event_type() == "brake").unwrap().interval();
+    assert!(interval.contains(at(11_500)));
+    interval
+}
+
+/// Has one anchor with `request_delay`, and an event at 11.5 s that is received 20 ms later.
+fn record_delayed_anchor(name: &str, request_delay: i64) -> Robot {
+    let mut robot = Robot::start(name);
+    robot.anchor_with_delays(at(10_000), request_delay, 0);
+    robot.record(at(11_500), Input::new("brake"));
+    robot.seal();
+    robot
+}
+
+#[test]
+fn later_receipts_of_a_resend_change_no_interval() {
+    let mut robot = record_delayed_anchor("cart", 200 * MILLISECOND);
+    let expected = get_brake_interval(robot.clone());
+    robot.segments.iter_mut().for_each(|segment| segment.received_at += SECOND);
+    assert_eq!(get_brake_interval(robot), expected);
+}
+
+#[test]
+fn receipt_limits_the_interval_that_a_stalled_anchor_gives() {
+    assert_eq!(get_brake_interval(record_delayed_anchor("cart", 9 * SECOND)).latest, at(11_520) + RECEIPT_DELAY_NS);
+}
+
+#[test]
+#[should_panic(expected = "the receipts decide")]
+fn known_issue_later_receipts_change_an_unanchored_interval() {
+    let mut robot = Robot::start("cart");
+    robot.record(at(11_500), Input::new("brake"));
+    robot.seal();
+    let expected = get_brake_interval(robot.clone());
+    robot.segments.iter_mut().for_each(|segment| segment.received_at += SECOND);
+    assert_eq!(get_brake_interval(robot), expected, "the receipts decide");
+}
+
+/// Has events at 11.5 s and 12 s, and an anchor at 20 s. The entries before and between those are missing.
+fn record_missing_anchor(name: &str) -> Robot {
+    let mut robot = Robot::start(name);
+    robot.anchor(at(11_000));
+    for (time, event_type) in [(11_500, "brake"), (12_000, "tick"), (14_000, "tick")] {
+        robot.record(at(time), Input::new(event_type));
+        robot.seal();
+    }
+    robot.anchor(at(20_000));
+    robot.segments = [2, 3, 5].map(|index| robot.segments[index].clone()).into();
+    robot
+}
+
+#[test]
+fn end_of_the_loaded_run_changes_no_interval_while_an_anchor_is_missing() {
+    let mut robot = record_missing_anchor("cart");
+    let expected = get_brake_interval(robot.clone());
+    robot.segments.remove(1);
+    assert_eq!(get_brake_interval(robot), expected);
+}
+
+/// Forks at sequence 3. Entry `n` of the new branch is from second `n`, and the old branch ends at 0.5 s with entry 6.
+/// Retention has kept entry 6 of both branches, and the new one from `first_sequence` on.
+fn record_expired_fork(name: &str, first_sequence: u64) -> Robot {
+    let mut robot = Robot::start(name);
+    robot.anchor(at(100));
+    let mut old = robot.clone();
+    (2..=5).for_each(|index| old.anchor(at(index * 100)));
+    robot.boot(at(3000));
+    (4..20).for_each(|second| robot.anchor(at(second * 1000)));
+    robot.segments.extend(old.segments);
+    robot.segments.retain(|segment| {
+        let sequence = parse(segment).sequences.first;
+        sequence == 6 || sequence >= first_sequence
+    });
+    let chain = robot.get_chain();
+    let defects = [(Reason::Fork, 3, 3), (Reason::Expired, 0, 5), (Reason::Expired, 7, first_sequence - 1)];
+    robot.record.defects = defects
+        .map(|(reason, first_sequence, last_sequence)| DefectRecord { chain, reason, first_sequence, last_sequence })
+        .into();
+    robot
+}
+
+fn evaluate_expired_forks() -> Answer {
+    evaluate_all(&[record_expired_fork("expired", 12), record_expired_fork("stored", 8)], select(10_000, 14_000))
+}
+
+#[test]
+fn forked_robot_is_expired_only_where_a_branch_is() {
+    let answer = evaluate_expired_forks();
+    let spans = answer.get_summary().incomplete.iter().filter(|span| span.reason == Reason::Expired);
+    let ends = Vec::from_iter(spans.map(|span| (&*span.robot, (span.to - at(0)) / SECOND)));
+    assert_eq!(ends, [("expired", 12)]);
+}
+
+/// Each robot stays in the office, and observes a door once: in the window, or two entries after it.
+fn evaluate_late_vehicles() -> Answer {
+    let create = |(name, time)| {
+        create_robot(name, |robot| {
+            record_reports(robot, &[(1000, Some("office"), None), (time - 500, None, None)], &[]);
+            record_reports(robot, &[(time, None, None)], &["door"]);
+        })
+    };
+    let mut robots = [("after", 16_000), ("during", 12_000)].map(create);
+    // A history with a hole can lack a vehicle.
+    robots.iter_mut().for_each(|robot| drop(robot.segments.remove(0)));
+    evaluate_all(&robots, crate::incident::select_dock())
+}
+
+#[test]
+fn vehicle_that_is_first_observed_after_the_window_selects_no_robot() {
+    let answer = evaluate_late_vehicles();
+    assert_eq!(answer.get_summary().elsewhere, ["after"]);
+    assert_eq!(answer.get_summary().unlocated, ["during"]);
+}
+
+/// Each robot is enrolled again at 29 s, on a monotonic clock that started at 0 s, and declares a loss at 31 s.
+fn evaluate_losses_of_new_chains() -> Answer {
+    let create = |(name, start): (&str, i64)| {
+        let (mut robot, mut successor) = (create_robot(name, |_| ()), Robot::enroll(name, at(29_000)));
+        successor.pause_clock(-29 * SECOND);
+        successor.restart_agent(at(30_500));
+        successor.anchor(at(31_000));
+        let loss = SystemEvent::Loss { first_monotonic_time: (start * SECOND) as u64, max_age_ns: 64 * SECOND as u64 };
+        successor.record_system(at(31_000), &loss);
+        successor.seal();
+        robot.record.enrolled_chains.push(successor.get_chain());
+        robot.add_chain(successor, at(29_000));
+        robot
+    };
+    evaluate_all(&[("long-loss", 12), ("short-loss", 16)].map(create), select(10_000, 14_000))
+}
+
+#[test]
+fn loss_reaches_before_its_chain_as_far_as_its_age() {
+    let answer = evaluate_losses_of_new_chains();
+    let spans = answer.get_summary().incomplete.iter();
+    let starts = Vec::from_iter(spans.map(|span| (&*span.robot, span.reason, (span.from - at(-500)) / SECOND)));
+    assert_eq!(starts, [("long-loss", Reason::Overflow, 12)]);
+}
+
+impl Suite {
+    pub(super) fn add_route_cases(&mut self) {
+        let robots = [
+            record_missing_anchor("missing-anchor"),
+            record_delayed_anchor("slow-anchor", 200 * MILLISECOND),
+            record_delayed_anchor("stalled-anchor", 9 * SECOND),
+        ];
+        let anchor_sources = evaluate_all(&robots, select(10_000, 14_000));
+        for (name, description, answer) in [
+            ("anchor-sources", "Receipts and seals that are tighter than the anchors", anchor_sources),
+            ("expired-forks", "Forked chains whose beginning has expired", evaluate_expired_forks()),
+            ("new-chain-losses", "Losses that began before their chain", evaluate_losses_of_new_chains()),
+            ("late-vehicles", "Vehicles in and after the window", evaluate_late_vehicles()),
+        ] {
+            self.accept(name, description, 0, export_answer(&answer, Redaction::default(), &LogProofs::default()));
+        }
+    }
+}
