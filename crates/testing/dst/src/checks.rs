@@ -57,10 +57,17 @@ impl AnswerCheck<'_> {
             let expected = &self.truth.events[index];
             let defect = if positions[index].replace(position).is_some() {
                 "is listed twice".to_owned()
-            } else if event.payload.as_ref() != Some(&expected.payload).filter(|_| !is_redacted[expected.robot]) {
+            } else if event.payload.as_ref() != Some(&expected.payload).filter(|_| !is_redacted[expected.robot])
+                && !(event.payload.is_none() && self.truth.can_lack_payload(expected))
+            {
                 format!("has a payload of length {:?}", event.payload.as_ref().map(Vec::len))
             } else if !(event.earliest..=event.latest).contains(&expected.time) {
                 format!("is dated from {} to {}", event.earliest, event.latest)
+            } else if !event.is_context
+                && !self.truth.services.is_empty()
+                && !self.truth.was_in_site(expected.robot, &(event.earliest..=event.latest), true)
+            {
+                "is of another site".to_owned()
             } else {
                 continue;
             };
@@ -98,6 +105,7 @@ impl AnswerCheck<'_> {
         let is_among = |robots: &BTreeSet<usize>| robots.iter().any(|robot| format_robot_name(*robot) == span.robot);
         match span.reason {
             Reason::UncleanRestart => true,
+            Reason::Expired => self.truth.expiry.is_some(),
             Reason::Overflow => is_among(&self.truth.overflowed_robots),
             Reason::Fork | Reason::Gap | Reason::NotSealed | Reason::BacklogPending => {
                 is_among(&self.truth.restored_robots)
@@ -122,7 +130,8 @@ impl AnswerCheck<'_> {
         }
         let spans = Vec::from_iter(summary.incomplete.iter().filter(|span| span.robot == name));
         let is_covered = summary.covered.contains(&name);
-        if is_covered != spans.is_empty() {
+        if is_covered != spans.is_empty() && (is_covered || self.truth.was_in_site(robot, &self.question.window, false))
+        {
             return Err(format!("P4: {name} has covered={is_covered} and spans={spans:?}"));
         }
         let is_transient =
@@ -130,8 +139,11 @@ impl AnswerCheck<'_> {
         if let Some(span) = spans.iter().find(|span| !is_transient(span.reason) && !self.is_permanent(span)) {
             return Err(format!("P2: an honest robot has {span:?}"));
         }
-        let events = self.iter_window().filter(|(_, event)| event.robot == robot);
-        let saved_events = events.clone().map(|(_, event)| event).filter(|event| self.was_saved(event));
+        let events = self.iter_window().filter(|(_, event)| event.robot == robot && self.truth.is_site_event(event));
+        let saved_events = events
+            .clone()
+            .map(|(_, event)| event)
+            .filter(|event| self.was_saved(event) && !self.truth.can_lack_header(event));
         if !spans.iter().any(|span| matches!(span.reason, Reason::Fork | Reason::ReplicasUnavailable))
             && self.truth.restored_robots.contains(&robot)
             && !Truth::list_forked_robots(saved_events).is_empty()
@@ -141,7 +153,11 @@ impl AnswerCheck<'_> {
         // Nobody can know what a robot recorded on a branch that it never uploaded.
         let is_knowable = |event: &TrueEvent| self.was_saved(event) || !self.truth.restored_robots.contains(&robot);
         let is_named = |event: &TrueEvent| {
-            let can_lack = |span: &MissingSpan| !self.was_saved(event) || span.reason == Reason::ReplicasUnavailable;
+            let can_lack = |span: &MissingSpan| {
+                !self.was_saved(event)
+                    || span.reason == Reason::ReplicasUnavailable
+                    || (span.reason == Reason::Expired && self.truth.can_lack_header(event))
+            };
             // Spans are clipped to the window, and the pose in force can be older.
             let time = event.time.max(summary.from);
             spans.iter().any(|span| (span.from..=span.to).contains(&time) && can_lack(span))
@@ -184,6 +200,8 @@ impl AnswerCheck<'_> {
             event.subject.is_some_and(|subject| summary.selected.contains(&format_robot_name(subject)))
                 && accepts_name(&self.question.request.selection.types, event.event_type)
                 && self.was_saved(event)
+                && self.truth.is_site_event(event)
+                && !self.truth.can_lack_header(event)
                 && positions[*index].is_none()
         });
         missing.filter(|_| is_read).map_or(Ok(()), |(_, event)| {

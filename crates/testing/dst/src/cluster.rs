@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use cbb_api::nodes::NodeDescription;
+use cbb_archive::Backend;
 use cbb_control_state::placement::PlacementSettings;
 use cbb_control_state::{Command, ControlState};
 use cbb_platform::{FileSystem, Platform};
@@ -29,6 +30,7 @@ struct Process {
 pub struct Server {
     pub machine: Machine,
     identity: NodeIdentity,
+    archive: Option<Backend>,
     process: Option<Process>,
 }
 
@@ -47,8 +49,10 @@ impl Server {
         let (platform, identity, node) =
             (self.machine.start_process(), self.identity.clone(), Arc::new(OnceLock::new()));
         let (started_node, host) = (node.clone(), self.machine.host);
+        let mut config = parse_node_config();
+        config.archive.injected_backend.clone_from(&self.archive);
         let task = tokio::spawn(async move {
-            match Node::start(platform, parse_node_config(), identity).await {
+            match Node::start(platform, config, identity).await {
                 Ok(node) => serve_api(started_node.get_or_init(|| node).clone()).await,
                 Err(error) => tracing::warn!(%error, host, "the node did not start"),
             }
@@ -114,14 +118,19 @@ pub fn generate_cluster(platform: &Platform, machines: &[Machine]) -> NewCluster
 }
 
 /// Writes `state` to each machine's disk and starts its node.
-pub async fn start_servers(machines: Vec<Machine>, identities: Vec<NodeIdentity>, state: &ControlState) -> Vec<Server> {
+pub async fn start_servers(
+    machines: Vec<Machine>,
+    identities: Vec<NodeIdentity>,
+    state: &ControlState,
+    archive: Option<Backend>,
+) -> Vec<Server> {
     let mut servers = Vec::new();
     for (mut machine, identity) in machines.into_iter().zip(identities) {
         let directory = parse_node_config().get_control_directory();
         cbb_consensus::initialize_directory(&machine.start_process(), &directory, state)
             .await
             .expect("the disk is empty");
-        servers.push(Server { machine, identity, process: None });
+        servers.push(Server { machine, identity, archive: archive.clone(), process: None });
     }
     servers.iter_mut().for_each(Server::start);
     servers

@@ -52,6 +52,10 @@ pub enum Fault {
     HungDisk,
     /// No file can be opened, and none is damaged.
     OpenErrors,
+    /// A producer reports dropped events.
+    RobotOverflow,
+    /// The robot shuts down cleanly.
+    RobotShutdown,
 }
 
 use Fault::*;
@@ -83,7 +87,12 @@ const FAULTS: [(Fault, &str); 24] = [
     (InvestigatorCutOff, "investigator cuts"),
 ];
 
-const EXTENDED_FAULTS: [(Fault, &str); 2] = [(HungDisk, "hung disks"), (OpenErrors, "open errors")];
+const EXTENDED_FAULTS: [(Fault, &str); 4] = [
+    (HungDisk, "hung disks"),
+    (OpenErrors, "open errors"),
+    (RobotOverflow, "robot overflows"),
+    (RobotShutdown, "robot shutdowns"),
+];
 const HUNG_DISK_DELAY_MS: u64 = 20_000;
 const EIO: i32 = 5;
 
@@ -171,7 +180,7 @@ impl FaultInjector {
                 }
                 PowerLoss | EmptyDisk | OldDisk | MissingFile => server.start(),
                 ClusterPowerLoss => world.servers.iter_mut().for_each(Server::start),
-                RobotPowerLoss | RobotOldImage => world.robots[active.robot].boot(),
+                RobotPowerLoss | RobotOldImage | RobotShutdown => world.robots[active.robot].boot(),
                 _ => {}
             }
         }
@@ -274,6 +283,8 @@ impl FaultInjector {
                 tokio::spawn(async move { node.control.change_layout(command).await });
             }
             RobotPowerLoss => world.robots[active.robot].crash(),
+            RobotOverflow => world.robots[active.robot].report_overflow()?,
+            RobotShutdown => world.robots[active.robot].shut_down()?,
             RobotOldImage => {
                 world.robots[active.robot].restore_image(self.old_images[active.robot].copy_after_power_loss(0))?;
             }

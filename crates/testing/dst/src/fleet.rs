@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cbb_client::{Enrollment, Event, Lane, Observer, OfflineRobot, Robot, RobotOptions};
 use cbb_control_state::{Command, ControlState, DEFAULT_ROBOT_LOAD};
@@ -16,6 +17,7 @@ use crate::site::{Location, Reporting, ZONES, draw_point};
 use crate::truth::{SharedTruth, TrueEvent};
 
 const DIRECTORY: &str = "/robot";
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 pub const EVENT_TYPES: [&str; 3] = ["scan", "plan", "brake"];
 
 pub fn format_robot_name(index: usize) -> String {
@@ -36,6 +38,8 @@ impl Observer for AcknowledgementObserver {
 pub struct SimulatedRobot {
     pub machine: Machine,
     pub running: Option<Robot>,
+    /// A process that has begun its shutdown.
+    stopping: Option<Robot>,
     index: usize,
     reporting: Reporting,
     zone_index: usize,
@@ -74,6 +78,7 @@ impl SimulatedRobot {
         Self {
             machine,
             running: None,
+            stopping: None,
             index,
             reporting,
             zone_index: index % ZONES.len(),
@@ -87,6 +92,9 @@ impl SimulatedRobot {
     pub fn boot(&mut self) {
         if self.running.is_some() {
             return;
+        }
+        if self.stopping.is_some() {
+            self.crash();
         }
         match OfflineRobot::open(self.machine.start_process(), Path::new(DIRECTORY)) {
             Ok(offline) => {
@@ -106,8 +114,22 @@ impl SimulatedRobot {
 
     pub fn crash(&mut self) {
         self.machine.cut_power();
-        self.running.take().inspect(Robot::abort);
+        self.running.take().or(self.stopping.take()).inspect(Robot::abort);
         (self.last_event, self.location) = (None, Location::default());
+    }
+
+    /// Begins a clean shutdown, unless the robot is off. The next boot ends it.
+    pub fn shut_down(&mut self) -> Option<()> {
+        let robot = self.stopping.insert(self.running.take()?).clone();
+        tokio::spawn(async move { robot.shutdown(DRAIN_TIMEOUT).await });
+        Some(())
+    }
+
+    /// Declares a dropped event, unless the robot is off.
+    pub fn report_overflow(&self) -> Option<()> {
+        self.running.as_ref()?.report_dropped_events(1, Duration::ZERO);
+        self.observer.truth.lock().overflowed_robots.insert(self.index);
+        Some(())
     }
 
     /// Cuts the power and replaces the flash with `image`. Returns `None` if that has happened before.

@@ -7,20 +7,34 @@ use cbb_api::query::{
     SelectionRequest,
 };
 use cbb_api::{ApiError, ErrorCode};
+use cbb_evidence::Reason;
 use cbb_format::Hash;
 use cbb_platform::Clock;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use crate::checks::{accepts_name, describe_event};
+use crate::checks::{AnswerCheck, accepts_name, describe_event};
 use crate::fleet::format_robot_name;
-use crate::investigator::{Defect, Investigator, Question, Route, is_caused_by_faults};
-use crate::listing::Listing;
+use crate::investigator::{Defect, Investigator, Question, Reply, Route, is_caused_by_faults};
+use crate::listing::{Listing, list_unanchored_robots};
+use crate::run::START_TIME;
+use crate::site::{OTHER_SITE, SITE};
 use crate::truth::{TrueEvent, Truth};
 
 const SEARCH_LIMIT: usize = 10_000;
 /// The most events between the two of a comparison.
 const MAX_EVENT_DISTANCE: usize = 300;
+
+/// The state of the stored records in which the routes are compared.
+#[derive(Clone, Copy, Debug)]
+pub enum Stage {
+    /// As the faults and the operator left them.
+    Recovered,
+    /// All are in the archive.
+    Archived,
+    /// Retention has deleted some.
+    Expired,
+}
 
 enum Failure {
     NoAnswer(ApiError),
@@ -76,10 +90,39 @@ impl Investigator {
     }
 
     /// Records a violation unless every route gives the same answer to `question`, whose record no longer changes.
-    pub async fn check_agreement(&self, mut question: Question) -> Result<(), String> {
+    /// That must be `expected`, which the first answer sets if it is `None`.
+    pub async fn check_agreement(
+        &self,
+        mut question: Question,
+        stage: Stage,
+        expected: &mut Option<(String, Listing)>,
+    ) -> Result<(), String> {
         let asked_at = self.true_clock.get_wall_time();
-        let result = self.compare_routes(&mut question).await;
+        let result = self.compare_routes(&mut question, stage, expected).await.map_err(|failure| match failure {
+            Failure::Violation(violation) => Failure::Violation(format!("{violation}; stage={stage:?}")),
+            failure => failure,
+        });
         self.record_result(result, &question, asked_at)
+    }
+
+    /// Notes the robots that have a boot without an anchor up to `end_time`, after retention has deleted anchors.
+    /// Receipts date those, and a bundle states later ones than a replica (`journal/receipts-differed-by-route.md`).
+    pub async fn note_route_dependent_robots(&self, end_time: i64) -> Result<(), String> {
+        let mut question = Question::new(Route::QueryFromNode, START_TIME..=end_time);
+        question.request.selection.include_system = true;
+        let mut robots = BTreeSet::new();
+        for site in [SITE, OTHER_SITE] {
+            question.request.selection.site = site.to_owned();
+            if let Reply::JsonLines(body) = self.fetch_reply(&question).await.map_err(|error| error.to_string())? {
+                robots.extend(list_unanchored_robots(&body).map_err(|error| error.to_string())?);
+            }
+        }
+        let mut truth = self.truth.lock();
+        // A replica can keep the expired entries from before a fork.
+        robots.extend(truth.restored_robots.iter().copied().map(format_robot_name));
+        truth.count("route-dependent robots", robots.len());
+        truth.route_dependent_robots = robots;
+        Ok(())
     }
 
     fn record_result(&self, result: Result<(), Failure>, question: &Question, asked_at: i64) -> Result<(), String> {
@@ -95,34 +138,52 @@ impl Investigator {
         }
     }
 
-    async fn compare_routes(&self, question: &mut Question) -> Result<(), Failure> {
+    async fn compare_routes(
+        &self,
+        question: &mut Question,
+        stage: Stage,
+        expected: &mut Option<(String, Listing)>,
+    ) -> Result<(), Failure> {
         question.request.redacted_robots.clear();
-        let mut listings: Vec<Listing> = Vec::new();
+        let (asked_at, robot_count) = (self.true_clock.get_wall_time(), self.robot_count);
+        let exempt_robots = self.truth.lock().route_dependent_robots.clone();
         for route in Route::ALL {
             (question.route, question.nonce) = (route, question.nonce + 1);
             let reply = self.fetch_reply(question).await?;
-            let listing =
+            let mut listing =
                 self.read_reply(reply, question.nonce).map_err(|error| Failure::Violation(error.to_string()))?;
-            if let Some(difference) = listings.first().and_then(|first| first.find_difference(&listing)) {
-                return Err(Failure::Violation(format!("routes: {:?} and {route:?} {difference}", Route::ALL[0])));
+            AnswerCheck { truth: &self.truth.lock(), question, listing: &listing, asked_at, robot_count }
+                .find_violation()
+                .map_err(Failure::Violation)?;
+            listing.remove_robots(&exempt_robots);
+            if let Some((source, first)) = expected
+                && let Some(difference) = first.find_difference(&listing)
+            {
+                return Err(Failure::Violation(format!("routes: {source} and {route:?} {difference}")));
             }
-            listings.push(listing);
+            expected.get_or_insert((format!("{stage:?} {route:?}"), listing));
         }
+        let (_, listing) = expected.as_ref().expect("a route has answered");
         let (search, count) = (self.check_search(question, false).await?, self.check_search(question, true).await?);
         self.truth.lock().count("comparisons of routes", 1);
         let SelectionRequest { zones, near, robots, .. } = &question.request.selection;
         // A query selects by robot where a search selects by event, and also lists events about its robots.
-        if zones.is_empty() && near.is_none() && robots.is_empty() {
-            let results = BTreeSet::from_iter(listings[0].events.iter().filter(|it| !it.is_context).map(|it| it.hash));
+        if zones.is_empty() && near.is_none() && robots.is_empty() && exempt_robots.is_empty() {
+            let results = BTreeSet::from_iter(listing.events.iter().filter(|it| !it.is_context).map(|it| it.hash));
             let counts = (count.total_count, results.len() as u64);
             require(counts.0 == Some(counts.1), || format!("routes: the count and the query have {counts:?} events"))?;
             require(search.truncated || parse_hashes(&search) == results, || {
                 format!("routes: the search lists {} events, and the query {}", search.events.len(), results.len())
             })?;
-            let named = BTreeSet::from_iter(listings[0].summary.incomplete.iter().map(|span| &span.robot));
+            let spans = listing.summary.incomplete.iter();
+            let named = BTreeSet::from_iter(spans.clone().map(|span| &span.robot));
+            // An expired payload hides no match of a search by headers. `check_search` finds an unnamed expired header.
+            let required = BTreeSet::from_iter(spans.filter(|it| it.reason != Reason::Expired).map(|it| &it.robot));
             for response in [&search, &count] {
                 let unsearched = BTreeSet::from_iter(response.possibly_incomplete.iter().map(|it| &it.robot));
-                require(unsearched == named, || format!("routes: a search names {unsearched:?}, the query {named:?}"))?;
+                require(unsearched.is_subset(&named) && unsearched.is_superset(&required), || {
+                    format!("routes: a search names {unsearched:?}, the query {named:?}")
+                })?;
             }
         }
         let counts = (count.total_count, search.events.len() as u64);
@@ -161,6 +222,7 @@ impl Investigator {
             let name = format_robot_name(event.robot);
             is_unqualified
                 && !response.timed_out
+                && truth.is_site_event(event)
                 && response.possibly_incomplete.iter().all(|it| it.robot != name)
                 && (is_saved_before(event, asked_at) || !truth.restored_robots.contains(&event.robot))
                 && (!has_area || event.location.zone.is_some_and(|zone| selection.zones.iter().any(|it| it == zone)))

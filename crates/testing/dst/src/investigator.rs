@@ -57,7 +57,7 @@ pub enum Defect {
     ZeroCount,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Question {
     pub route: Route,
     pub window: RangeInclusive<i64>,

@@ -15,6 +15,7 @@ mod investigator;
 mod listing;
 mod machine;
 mod network;
+mod operator;
 mod run;
 mod site;
 mod truth;

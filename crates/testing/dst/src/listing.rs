@@ -1,5 +1,6 @@
 //! What an investigator reads in an answer, whichever route it came by.
 
+use std::collections::BTreeSet;
 use std::error::Error;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -10,12 +11,14 @@ use serde::{Deserialize, Deserializer};
 
 pub type ReadError = Box<dyn Error>;
 
-#[derive(Debug, PartialEq)]
 pub struct ListedEvent {
+    pub robot: String,
+    pub sequence: u64,
     pub hash: Hash,
     pub is_context: bool,
     pub earliest: i64,
     pub latest: i64,
+    pub time_basis: String,
     pub payload: Option<Vec<u8>>,
 }
 
@@ -39,6 +42,7 @@ pub struct Summary {
     pub covered: Vec<String>,
     pub selected: Vec<String>,
     pub elsewhere: Vec<String>,
+    pub unlocated: Vec<String>,
     pub incomplete: Vec<MissingSpan>,
     pub fork_absence_confirmed: bool,
 }
@@ -57,16 +61,67 @@ fn deserialize_time<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D
     parse_time(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
+#[derive(Deserialize)]
+struct EventLine {
+    #[serde(flatten)]
+    row: EventRow,
+    time_basis: String,
+}
+
+fn parse_json_lines(body: &[u8]) -> Result<(Summary, Vec<EventLine>), ReadError> {
+    #[derive(Deserialize)]
+    struct FirstLine {
+        summary: Summary,
+    }
+    let mut deserializer = serde_json::Deserializer::from_slice(body);
+    let summary = FirstLine::deserialize(&mut deserializer)?.summary;
+    Ok((summary, deserializer.into_iter().collect::<Result<_, _>>()?))
+}
+
+/// Returns the robots that have an `unanchored` entry in a `jsonl` response. Boot 0 only creates a chain, and does not count.
+pub fn list_unanchored_robots(body: &[u8]) -> Result<BTreeSet<String>, ReadError> {
+    let lines = parse_json_lines(body)?.1.into_iter();
+    Ok(lines.filter(|it| it.time_basis == "unanchored" && it.row.boot > 0).map(|it| it.row.robot).collect())
+}
+
 impl Listing {
+    /// Removes `robots`, and what depends on their events: the context and the order.
+    pub fn remove_robots(&mut self, robots: &BTreeSet<String>) {
+        if robots.is_empty() {
+            return;
+        }
+        let Summary { covered, selected, elsewhere, unlocated, incomplete, .. } = &mut self.summary;
+        [covered, selected, elsewhere, unlocated].into_iter().for_each(|names| names.retain(|it| !robots.contains(it)));
+        incomplete.retain(|span| !robots.contains(&span.robot));
+        self.events.retain(|event| !event.is_context && self.summary.selected.contains(&event.robot));
+        self.events.sort_by_key(|event| event.hash);
+    }
+
     /// Describes the first difference in the coverage, or in the events, their order and their intervals.
     pub fn find_difference(&self, other: &Self) -> Option<String> {
+        if self.summary.incomplete != other.summary.incomplete {
+            let spans = [[self, other], [other, self]].map(|[own, other]| {
+                Vec::from_iter(own.summary.incomplete.iter().filter(|span| !other.summary.incomplete.contains(span)))
+            });
+            return Some(format!("differ in the spans {spans:?}"));
+        }
         if self.summary != other.summary {
             return Some(format!("have {:?} and {:?}", self.summary, other.summary));
         }
         let counts = [self, other].map(|listing| listing.events.len());
-        let index = (0..counts[0].max(counts[1])).find(|index| self.events.get(*index) != other.events.get(*index))?;
-        let events =
-            [self, other].map(|it| it.events.get(index).map(|it| (it.hash, it.is_context, it.earliest, it.latest)));
+        let index = (0..counts[0].max(counts[1])).find(|index| {
+            // Only a bundle has the `time_basis` of an excerpt.
+            let [own, other] = [self, other].map(|listing| {
+                listing.events.get(*index).map(|it| (it.hash, it.is_context, it.earliest, it.latest, &it.payload))
+            });
+            own != other
+        })?;
+        let events = [self, other].map(|listing| {
+            listing
+                .events
+                .get(index)
+                .map(|it| (&it.robot, it.sequence, it.is_context, it.earliest, it.latest, &it.time_basis))
+        });
         Some(format!("have {counts:?} events, and {events:?} at index={index}"))
     }
 
@@ -75,6 +130,9 @@ impl Listing {
         for event in answer.events().filter(|event| !cbb_format::system::is_system_type(event.event_type())) {
             let (interval, payload) = (event.interval(), payloads.read(&event)?.map(<[u8]>::to_vec));
             events.push(ListedEvent {
+                robot: event.robot().to_owned(),
+                sequence: event.sequence(),
+                time_basis: event.time_basis().as_str().to_owned(),
                 hash: event.hash(),
                 is_context: event.is_context(),
                 earliest: interval.earliest,
@@ -87,16 +145,13 @@ impl Listing {
 
     /// Parses a response in the `jsonl` format.
     pub fn from_json_lines(body: &[u8]) -> Result<Self, ReadError> {
-        #[derive(Deserialize)]
-        struct FirstLine {
-            summary: Summary,
-        }
-        let mut deserializer = serde_json::Deserializer::from_slice(body);
-        let (summary, mut events) = (FirstLine::deserialize(&mut deserializer)?.summary, Vec::new());
-        for row in deserializer.into_iter::<EventRow>() {
-            let row = row?;
+        let ((summary, lines), mut events) = (parse_json_lines(body)?, Vec::new());
+        for EventLine { row, time_basis } in lines {
             if !cbb_format::system::is_system_type(&row.event_type) {
                 events.push(ListedEvent {
+                    robot: row.robot,
+                    sequence: row.sequence,
+                    time_basis,
                     hash: row.hash.parse()?,
                     is_context: row.context,
                     earliest: parse_time(&row.earliest)?,

@@ -22,7 +22,7 @@ struct Arguments {
     /// Starts no further seed after this many have failed.
     #[arg(long, default_value_t = u64::MAX)]
     max_failures: u64,
-    /// Adds searches, counts and explanations during the faults, hung disks and read errors, and a final comparison of all routes.
+    /// Adds searches, counts and explanations during the faults, further faults, an operator, an archive, and a final comparison of all routes.
     #[arg(long)]
     extended: bool,
 }

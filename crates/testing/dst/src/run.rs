@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_api::history::JobKind;
+use cbb_archive::Backend;
 use cbb_control_state::Command;
 use cbb_format::{FindingKind, Hash, NANOSECONDS_PER_SECOND};
 use cbb_platform::{Clock, TokioClock};
 use cbb_server::bootstrap::NewCluster;
 use cbb_server::{Node, build_trust_root};
+use object_store::memory::InMemory;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -18,13 +21,15 @@ use tokio::time::Instant;
 use crate::checks::check_finding;
 use crate::cluster::{Server, generate_cluster, start_servers};
 use crate::faults::{FaultInjector, World};
-use crate::fleet::{SimulatedRobot, format_robot_name};
+use crate::fleet::{EVENT_TYPES, SimulatedRobot, format_robot_name};
+use crate::follow_ups::Stage;
 use crate::http::create_client;
 use crate::investigator::{Defect, Investigator, Question, Route};
 use crate::machine::Machine;
 use crate::network::Fabric;
-use crate::site::{Reporting, SITE, ZONES, describe_site};
-use crate::truth::{SharedTruth, Truth};
+use crate::operator::Operator;
+use crate::site::{OTHER_SITE, Reporting, SITE, ZONES, describe_site};
+use crate::truth::{Expiry, Service, SharedTruth, Truth};
 
 /// The true time at which each run starts.
 pub(crate) const START_TIME: i64 = 1_800_000_000 * NANOSECONDS_PER_SECOND;
@@ -41,10 +46,15 @@ const MAX_REPORTED_VIOLATIONS: usize = 3;
 /// The number of questions that go through every route after the recovery.
 const COMPARISON_COUNT: usize = 6;
 
+/// An interval is final once the two anchors after its event are saved, which takes at most this long.
+const ANCHORING_DURATION: Duration = Duration::from_secs(5);
+/// The probability that the operator of an extended run starts an operation in a step.
+const OPERATION_PROBABILITY: f64 = 0.003;
+
 /// What a run does beyond its seed's plain schedule.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Variant {
-    /// Adds searches, counts and explanations during the faults, hung disks and read errors, and a final comparison of all routes.
+    /// Adds searches, counts and explanations during the faults, further faults, an operator, an archive, and a final comparison of all routes.
     pub is_extended: bool,
     /// Is in every answer, to show that the checks find it.
     pub defect: Option<Defect>,
@@ -129,7 +139,10 @@ impl Simulation {
         let robot_machines = machines.split_off(node_count);
         let NewCluster { mut state, identities, client_config } =
             generate_cluster(&machines[0].start_process(), &machines);
-        state.apply(Command::CreateSite(describe_site())).expect("the site is new");
+        state.apply(Command::CreateSite(describe_site(SITE))).expect("the site is new");
+        if is_extended {
+            state.apply(Command::CreateSite(describe_site(OTHER_SITE))).expect("the site is new");
+        }
         let site = state.sites.get_by_name(SITE).expect("the site was created").id;
         state
             .apply(Command::ObserveZones { site, zones: ZONES.map(String::from).into() })
@@ -139,7 +152,8 @@ impl Simulation {
             SimulatedRobot::enroll(robot, machine, &mut state, site, truth.clone(), true_clock)
         };
         let mut robots: Vec<_> = robot_machines.into_iter().enumerate().map(enroll_robot).collect();
-        let servers = start_servers(machines, identities, &state).await;
+        let archive = is_extended.then(|| Backend::new_shared(Arc::new(InMemory::new()), "fleet"));
+        let servers = start_servers(machines, identities, &state, archive).await;
         robots.iter_mut().for_each(SimulatedRobot::boot);
         let investigator_host = node_count + robot_count;
         let client = create_client(&client_config, fabric.start_process(investigator_host));
@@ -165,8 +179,11 @@ impl Simulation {
             self.world.servers.iter_mut().for_each(Server::restart_if_failed);
         }
         let has_hung = tokio::time::timeout_at(deadline, questions.join_all()).await.is_err();
-        if self.is_extended && self.investigator.truth.lock().violations.is_empty() {
-            self.compare_routes(end_time).await;
+        if self.is_extended
+            && self.investigator.truth.lock().violations.is_empty()
+            && let Err(cause) = self.compare_routes(end_time).await
+        {
+            self.investigator.truth.lock().violations.insert(format!("liveness: after the recovery, {cause}"));
         }
         let mut truth = self.investigator.truth.lock();
         truth.violations.extend(has_hung.then(|| "liveness: a question has neither an answer nor an error".to_owned()));
@@ -180,18 +197,57 @@ impl Simulation {
         }
     }
 
-    /// Asks questions about windows up to `end_time` through every route.
-    async fn compare_routes(&mut self, end_time: i64) {
-        for _ in 0..COMPARISON_COUNT {
-            let to = self.random.random_range(START_TIME..=end_time);
-            let window = to - self.random.random_range(1..3 * NANOSECONDS_PER_SECOND)..=to;
-            if let Err(cause) = self.investigator.check_agreement(Question::draw(window, &mut self.random)).await {
-                self.investigator.truth.lock().violations.insert(format!("liveness: after the recovery, {cause}"));
+    /// Asks the same questions about windows up to `end_time` through every route, in every stage.
+    async fn compare_routes(&mut self, end_time: i64) -> Result<(), String> {
+        tokio::time::sleep(ANCHORING_DURATION).await;
+        self.read_services().await?;
+        let (operator, random) = (self.create_operator(), &mut self.random);
+        let mut comparisons = Vec::from_iter((0..COMPARISON_COUNT).map(|_| {
+            let to = random.random_range(START_TIME..=end_time);
+            (Question::draw(to - random.random_range(1..3 * NANOSECONDS_PER_SECOND)..=to, random), None)
+        }));
+        for stage in [Stage::Recovered, Stage::Archived, Stage::Expired] {
+            match stage {
+                Stage::Recovered => {}
+                Stage::Archived => operator.rewrite_records(JobKind::Archive { min_age_seconds: 0 }, random).await?,
+                Stage::Expired => {
+                    let event_type = EVENT_TYPES.choose(random).copied().filter(|_| random.random_bool(0.3));
+                    let cutoff = random.random_range(START_TIME..end_time);
+                    operator.expire_events(Expiry { event_type, cutoff }, random).await?;
+                    self.investigator.note_route_dependent_robots(end_time).await?;
+                    comparisons.iter_mut().for_each(|(_, expected)| *expected = None);
+                }
+            }
+            for (question, expected) in &mut comparisons {
+                self.investigator.check_agreement(question.clone(), stage, expected).await?;
             }
         }
+        Ok(())
     }
 
-    /// Returns the questions that are still open.
+    fn create_operator(&self) -> Operator {
+        let Investigator { client, truth, true_clock, .. } = self.investigator.clone();
+        Operator { client, truth, true_clock }
+    }
+
+    /// Copies the times of the moves and the retirements from the registry to the truth.
+    async fn read_services(&self) -> Result<(), String> {
+        let node = self.world.servers[0].get_node().ok_or("node 1 has stopped")?;
+        node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
+        let state = node.control.get_state();
+        let site = state.sites.get_by_name(SITE).ok_or("the site is not registered")?.id;
+        for index in 0..self.world.robots.len() {
+            let robot = state.robots.get_by_name(&format_robot_name(index)).ok_or("a robot is not registered")?;
+            let ends = robot.site_history.iter().skip(1).map(|next| next.since - 1).chain([i64::MAX]);
+            let placements = robot.site_history.iter().zip(ends).filter(|(placement, _)| placement.site == site);
+            let site_windows = placements.map(|(placement, end)| placement.since..=end).collect();
+            tracing::info!(robot = index, ?site_windows, robot.retired_at);
+            self.investigator.truth.lock().services.push(Service { site_windows, retired_at: robot.retired_at });
+        }
+        Ok(())
+    }
+
+    /// Returns the questions and the operations that are still open.
     async fn apply_load(&mut self) -> JoinSet<Result<(), String>> {
         let mut injector = FaultInjector::new(&self.world, self.is_extended, StdRng::from_rng(&mut self.random));
         let fault_probability = *[0.004, 0.01, 0.02].choose(&mut self.random).expect("the list is not empty");
@@ -219,6 +275,9 @@ impl Simulation {
                 if is_burst || self.random.random_bool(0.15) {
                     self.world.robots[index].record_event(&mut self.random, robot_count, is_burst);
                 }
+            }
+            if self.is_extended && self.random.random_bool(OPERATION_PROBABILITY) {
+                questions.spawn_local(self.create_operator().run_random_operation(StdRng::from_rng(&mut self.random)));
             }
             if self.random.random_bool(0.03) {
                 let window = match &burst {

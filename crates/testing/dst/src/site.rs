@@ -7,6 +7,8 @@ use rand::rngs::StdRng;
 use serde_json::json;
 
 pub const SITE: &str = "warehouse";
+/// Has the same map, so that a location from it would be plausible in [`SITE`].
+pub const OTHER_SITE: &str = "yard";
 pub const ZONES: [&str; 3] = ["dock", "aisle", "charger"];
 const ZONE_WIDTH_M: f64 = 10.0;
 
@@ -50,8 +52,8 @@ pub fn draw_point(zone_index: usize, random: &mut StdRng) -> [f64; 2] {
     [zone_index as f64, 0.0].map(|offset| (offset + random.random_range(0.1..0.9)) * ZONE_WIDTH_M)
 }
 
-/// Returns the site, with a map that has always been in force.
-pub fn describe_site() -> NewSite {
+/// Returns the site `name`, with a map that has always been in force.
+pub fn describe_site(name: &str) -> NewSite {
     let draw_zone = |(index, zone)| {
         let corners = [(0, 0), (1, 0), (1, 1), (0, 1), (0, 0)];
         let ring = corners.map(|(x, y): (usize, usize)| [index + x, y].map(|value| value as f64 * ZONE_WIDTH_M));
@@ -60,5 +62,5 @@ pub fn describe_site() -> NewSite {
     let features = Vec::from_iter(ZONES.into_iter().enumerate().map(draw_zone));
     let geojson = json!({"type": "FeatureCollection", "features": features}).to_string().into();
     let map = SiteMap { since: 0, geojson, zones: ZONES.map(String::from).into(), geometry: Default::default() };
-    NewSite { map: Some(map), ..NewSite::new(SITE) }
+    NewSite { map: Some(map), ..NewSite::new(name) }
 }

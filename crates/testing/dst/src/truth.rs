@@ -1,6 +1,7 @@
 //! What really happened in a run.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cbb_format::{ChainId, ChainRange, Hash, Token};
@@ -25,6 +26,25 @@ pub struct TrueEvent {
     pub saved_at: Option<i64>,
 }
 
+/// A bound on the error of the time that the cluster gives a move or a retirement.
+const CLUSTER_TIME_ERROR_NS: i64 = 200_000_000;
+
+/// What retention may delete.
+#[derive(Clone, Copy, Debug)]
+pub struct Expiry {
+    /// `None` is every type, and deletes the headers too.
+    pub event_type: Option<&'static str>,
+    /// No later event expires.
+    pub cutoff: i64,
+}
+
+/// What the registry says of a robot once it no longer changes.
+pub struct Service {
+    /// When the robot's events belong to the investigated site.
+    pub site_windows: Vec<RangeInclusive<i64>>,
+    pub retired_at: Option<i64>,
+}
+
 #[derive(Default)]
 pub struct Truth {
     /// In the order of recording, which is a causal order.
@@ -36,6 +56,13 @@ pub struct Truth {
     pub restored_robots: BTreeSet<usize>,
     /// The robots that refused an event.
     pub overflowed_robots: BTreeSet<usize>,
+    /// For each robot, when its first move or retirement was requested.
+    pub first_change_times: BTreeMap<usize, i64>,
+    /// One element per robot after the recovery, and none before.
+    pub services: Vec<Service>,
+    pub expiry: Option<Expiry>,
+    /// The robots whose answers a known issue makes depend on the route. They are still checked against the truth.
+    pub route_dependent_robots: BTreeSet<String>,
     pub violations: BTreeSet<String>,
     pub counts: BTreeMap<&'static str, u64>,
     /// Covers everything observed, so that two runs of one seed can be compared.
@@ -47,6 +74,31 @@ pub type SharedTruth = Arc<Mutex<Truth>>;
 impl Truth {
     pub fn count(&mut self, name: &'static str, amount: usize) {
         *self.counts.entry(name).or_default() += amount as u64;
+    }
+
+    /// Returns whether `robot` certainly belonged to the investigated site at some time of `window`.
+    /// That ends at its retirement, unless `includes_retired`.
+    pub fn was_in_site(&self, robot: usize, window: &RangeInclusive<i64>, includes_retired: bool) -> bool {
+        let Some(Service { site_windows, retired_at }) = self.services.get(robot) else {
+            return self.first_change_times.get(&robot).is_none_or(|it| *window.start() < it - CLUSTER_TIME_ERROR_NS);
+        };
+        let end = retired_at.filter(|_| !includes_retired).map_or(i64::MAX, |time| time - 1).min(*window.end());
+        site_windows.iter().any(|it| *it.start().max(window.start()) <= end.min(*it.end()))
+    }
+
+    /// Returns whether an answer about the investigated site must account for `event`.
+    pub fn is_site_event(&self, event: &TrueEvent) -> bool {
+        self.was_in_site(event.robot, &(event.time..=event.time), event.saved_at.is_some())
+    }
+
+    /// Returns whether retention may have deleted the payload of `event`.
+    pub fn can_lack_payload(&self, event: &TrueEvent) -> bool {
+        self.expiry.is_some_and(|it| event.time < it.cutoff && it.event_type.is_none_or(|it| it == event.event_type))
+    }
+
+    /// Returns whether retention may have deleted all of `event`.
+    pub fn can_lack_header(&self, event: &TrueEvent) -> bool {
+        self.can_lack_payload(event) && self.expiry.is_some_and(|expiry| expiry.event_type.is_none())
     }
 
     pub fn add_event(&mut self, event: TrueEvent) -> usize {

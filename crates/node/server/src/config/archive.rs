@@ -31,6 +31,9 @@ pub struct ArchiveConfig {
     compression_level: Option<i32>,
     #[serde(default)]
     injected_read_delay_ms: u32,
+    /// The store of the deterministic simulation, which replaces `directory` and `s3`. No file can set it.
+    #[serde(skip)]
+    pub injected_backend: Option<Backend>,
 }
 
 /// The `[archive.s3]` table; see [`S3Options`].
@@ -89,6 +92,9 @@ impl ArchiveConfig {
 
     /// Each fleet has its own prefix, so that two clusters cannot mix their objects.
     pub(crate) fn create_backend(&self, data_directory: &Path, fleet: FleetId) -> Result<Backend, ArchiveError> {
+        if let Some(backend) = &self.injected_backend {
+            return Ok(backend.clone());
+        }
         let Some(s3) = &self.s3 else {
             return match &self.directory {
                 Some(directory) => Ok(Backend::new_directory(directory, &fleet.to_string())),

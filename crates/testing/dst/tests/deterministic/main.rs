@@ -22,13 +22,24 @@ fn keeps_every_promise_in_seeds_10_to_19() {
 
 #[test]
 fn keeps_every_promise_in_extended_seeds_10_to_24() {
+    let mut missing_counters = vec![
+        "archived entries",
+        "comparisons of routes",
+        "expired entries",
+        "moves",
+        "old robot images",
+        "retirements",
+        "robot one-way cuts",
+        "robot overflows",
+        "robot shutdowns",
+    ];
     for seed in 10..25 {
-        let mut outcome = run_variant(seed, Variant { is_extended: true, defect: None });
-        // A known issue: routes disagree in a few seeds.
-        outcome.violations.retain(|violation| !violation.starts_with("routes:"));
+        let outcome = run_variant(seed, Variant { is_extended: true, defect: None });
         assert_eq!(outcome.describe_failure(), None);
         assert!(outcome.counts["explanations"] > 0, "seed {seed} explained nothing");
+        missing_counters.retain(|name| outcome.counts.get(name).is_none_or(|count| *count == 0));
     }
+    assert!(missing_counters.is_empty(), "no seed had {missing_counters:?}");
 }
 
 #[test]
@@ -72,5 +83,7 @@ fn finds_a_search_that_lacks_matches() {
 fn equal_seeds_give_equal_traces() {
     let outcome = run_seed(100);
     assert_eq!(outcome, run_seed(100));
+    let variant = Variant { is_extended: true, defect: None };
+    assert_eq!(run_variant(100, variant), run_variant(100, variant));
     assert_ne!(outcome.trace_digest, run_seed(101).trace_digest);
 }
