@@ -1,5 +1,6 @@
 //! Requests to the object store.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tokio::sync::Semaphore;
 
 use crate::direct_upload::upload_directly;
 use crate::identity::get_marker_path;
+use crate::versions::VersionListing;
 use crate::{ArchiveError, Backend};
 
 /// A query's read is sent a second time after this delay, and the first reply wins.
@@ -327,28 +329,24 @@ impl Objects {
         Ok(None)
     }
 
-    /// As [`crate::versions::VersionLister::list_noncurrent`], for any backend.
-    async fn list_noncurrent(
-        &self,
-        prefix: &str,
-        start: Option<&str>,
-    ) -> Result<Option<Vec<ObjectName>>, ArchiveError> {
-        let Some(lister) = self.backend.get_version_lister() else { return Ok(Some(Vec::new())) };
-        let result = lister.list_noncurrent(prefix, start).await;
+    /// As [`crate::versions::VersionLister::list_versions`], for any backend.
+    async fn list_versions(&self, prefix: &str, start: Option<&str>) -> Result<Option<VersionListing>, ArchiveError> {
+        let Some(lister) = self.backend.get_version_lister() else { return Ok(Some(VersionListing::default())) };
+        let result = lister.list_versions(prefix, start).await;
         result.map_err(|error| describe_failure("list the versions of", prefix, format!("{error:#}")))
     }
 
     /// Returns the noncurrent versions of `path`, newest first, unless the store refuses to list them.
     pub async fn list_noncurrent_versions(&self, path: &str) -> Result<Option<Vec<ObjectName>>, ArchiveError> {
-        let versions = self.list_noncurrent(path, None).await?;
-        Ok(versions.map(|versions| versions.into_iter().filter(|version| version.path == path).collect()))
+        let versions = self.list_versions(path, None).await?;
+        Ok(versions.map(|versions| versions.noncurrent.into_iter().filter(|version| version.path == path).collect()))
     }
 
     /// Like [`Objects::list`], for the paths with a noncurrent version. A deleted file has only those.
     pub async fn list_noncurrent_paths(&self, prefix: &str, start: Option<&str>) -> Result<Vec<String>, ArchiveError> {
         let start = start.map(|start| format!("{prefix}/{start}"));
-        let versions = self.list_noncurrent(&format!("{prefix}/"), start.as_deref()).await?;
-        Ok(versions.into_iter().flatten().map(|version| version.path).collect())
+        let versions = self.list_versions(&format!("{prefix}/"), start.as_deref()).await?;
+        Ok(versions.into_iter().flat_map(|it| it.noncurrent).map(|version| version.path).collect())
     }
 
     /// Fails if the bucket is versioned, and refuses to list the versions.
@@ -399,18 +397,17 @@ impl Objects {
 
     /// Returns the paths below `prefix` that were written before `cutoff`, by the store's clock.
     pub async fn list_modified_before(&self, prefix: &str, cutoff: Timestamp) -> Result<Vec<String>, ArchiveError> {
-        self.list_matching(prefix, None, |object| object.last_modified.timestamp() < cutoff / NANOSECONDS_PER_SECOND)
-            .await
+        self.list_matching(prefix, None, |modified_s| modified_s < cutoff / NANOSECONDS_PER_SECOND).await
     }
 
     async fn list_matching(
         &self,
         prefix: &str,
         start: Option<&str>,
-        is_match: impl Fn(&ObjectMeta) -> bool + Sync,
+        accepts_time: impl Fn(i64) -> bool + Sync,
     ) -> Result<Vec<String>, ArchiveError> {
         self.check_location().await?;
-        let (prefix_path, mut paths) = (Path::from(prefix), Vec::<String>::new());
+        let (prefix_path, mut times) = (Path::from(prefix), BTreeMap::<String, i64>::new());
         let store = self.backend.get_store().await.map_err(|error| describe_failure("list", prefix, error))?;
         // SeaweedFS lists nothing after an offset that names the directory itself.
         let mut listing = match start {
@@ -418,10 +415,13 @@ impl Objects {
             None => store.list(Some(&prefix_path)),
         };
         while let Some(object) = listing.try_next().await.map_err(|error| describe_failure("list", prefix, error))? {
-            paths.extend(is_match(&object).then(|| object.location.into()));
+            times.insert(object.location.into(), object.last_modified.timestamp());
         }
-        paths.sort_unstable();
-        Ok(paths)
+        // SeaweedFS calls a page with delete markers the last one, but pages its listing of versions correctly.
+        let last_path = times.keys().next_back().cloned().or(start.map(|start| format!("{prefix}/{start}")));
+        let remainder = self.list_versions(&format!("{prefix}/"), last_path.as_deref()).await?;
+        times.extend(remainder.unwrap_or_default().current);
+        Ok(times.into_iter().filter(|(_, modified_s)| accepts_time(*modified_s)).map(|(path, _)| path).collect())
     }
 
     /// Returns the names of the directories directly below `prefix`.

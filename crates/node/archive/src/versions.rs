@@ -1,5 +1,6 @@
 //! S3's `ListObjectVersions`, for which `object_store` has no call.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +26,8 @@ struct Page {
     next_version_id_marker: String,
     #[serde(rename = "Version")]
     versions: Vec<Version>,
+    #[serde(rename = "DeleteMarker")]
+    delete_markers: Vec<Version>,
 }
 
 #[derive(Deserialize)]
@@ -33,9 +36,19 @@ struct Version {
     key: String,
     version_id: String,
     is_latest: bool,
+    last_modified: jiff::Timestamp,
 }
 
-/// Lists the versions that a delete marker or an overwrite has made noncurrent.
+/// The versions below a prefix.
+#[derive(Default)]
+pub(crate) struct VersionListing {
+    /// The path of each object that is not deleted, and its time of modification in seconds.
+    pub current: BTreeMap<String, i64>,
+    /// What a delete marker or an overwrite has made noncurrent, by path and then newest first.
+    pub noncurrent: Vec<ObjectName>,
+}
+
+/// Lists the versions of a bucket's objects.
 #[derive(Debug)]
 pub(crate) struct VersionLister {
     client: HttpClient,
@@ -79,11 +92,11 @@ impl VersionLister {
         self.send_request(url).await
     }
 
-    /// Returns the noncurrent versions whose paths start with `prefix` and sort after `start`, by path and then newest
-    /// first. Returns nothing if the credentials lack the permission.
-    pub async fn list_noncurrent(&self, prefix: &str, start: Option<&str>) -> anyhow::Result<Option<Vec<ObjectName>>> {
+    /// Returns the versions whose paths start with `prefix` and sort after `start`, or nothing without the permission.
+    pub async fn list_versions(&self, prefix: &str, start: Option<&str>) -> anyhow::Result<Option<VersionListing>> {
         let get_key = |path: &str| format!("{}{path}", self.key_prefix);
-        let (mut names, mut markers) = (Vec::new(), [start.map(get_key).unwrap_or_default(), String::new()]);
+        let (mut listing, mut deleted_keys) = (VersionListing::default(), BTreeSet::new());
+        let mut markers = [start.map(get_key).unwrap_or_default(), String::new()];
         loop {
             let mut url = self.bucket_url.clone();
             let parameters = ["key-marker", "version-id-marker"].into_iter().zip(&markers);
@@ -96,14 +109,22 @@ impl VersionLister {
                 (StatusCode::NOT_IMPLEMENTED | StatusCode::METHOD_NOT_ALLOWED, _) => Page::default(),
                 (status, body) => anyhow::bail!("status {status}: {}", String::from_utf8_lossy(&body)),
             };
-            for Version { key, version_id, is_latest } in page.versions {
+            deleted_keys.extend(page.delete_markers.into_iter().filter(|it| it.is_latest).map(|it| it.key));
+            for Version { key, version_id, is_latest, last_modified } in page.versions {
+                let Some(path) = key.strip_prefix(&self.key_prefix).filter(|path| Some(*path) > start) else {
+                    continue;
+                };
+                if is_latest {
+                    listing.current.entry(path.to_owned()).or_insert(last_modified.as_second());
+                }
                 // SeaweedFS always calls the version from before versioning the latest.
-                let is_current = is_latest && version_id != "null";
-                let path = key.strip_prefix(&self.key_prefix).filter(|path| !is_current && Some(*path) > start);
-                names.extend(path.map(|path| ObjectName { path: path.to_owned(), version: Some(version_id) }));
+                if !is_latest || version_id == "null" {
+                    listing.noncurrent.push(ObjectName { path: path.to_owned(), version: Some(version_id) });
+                }
             }
             if !page.is_truncated {
-                return Ok(Some(names));
+                listing.current.retain(|path, _| !deleted_keys.contains(&get_key(path)));
+                return Ok(Some(listing));
             }
             let next_markers = [page.next_key_marker, page.next_version_id_marker];
             anyhow::ensure!(next_markers != markers, "the listing does not advance beyond markers={markers:?}");

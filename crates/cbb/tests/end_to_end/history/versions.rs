@@ -53,6 +53,30 @@ async fn restore_finds_every_file_behind_its_delete_marker() {
 }
 
 #[tokio::test]
+async fn restore_finds_the_state_after_a_page_of_deleted_copies() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    store.enable_versioning().await;
+    let (cluster, bucket) =
+        (TestCluster::start_with(3, &store.format_settings(&store.endpoint)).await, store.create_client());
+    cluster.run("backup --output backup").await.assert_success();
+    let copy = wait_until("the state is archived", async || find_objects(&bucket, "/control/").await.pop()).await;
+    let add_deleted_copy = async |index: usize| {
+        let path = format!("{copy}{index:04}").into();
+        bucket.put(&path, "old".into()).await.unwrap();
+        bucket.delete(&path).await.unwrap();
+    };
+    futures::StreamExt::for_each_concurrent(futures::stream::iter(0..1000), 4, add_deleted_copy).await;
+    enroll_robot(&cluster, "cart").await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    for index in 0..3 {
+        destroy_node(&cluster, index).await;
+    }
+    restore_cluster(&cluster).await;
+    assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
+}
+
+#[tokio::test]
 async fn versioning_that_is_enabled_late_protects_earlier_files() {
     for is_overwritten in [false, true] {
         let Some(store) = Seaweed::start(false).await else { return };
