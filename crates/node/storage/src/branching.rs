@@ -186,7 +186,7 @@ pub(crate) async fn compute_hashes(reader: &Reader, record: &StoredRecord) -> Re
 }
 
 /// Returns the record of `branch` that has `sequence`, and a tombstone only if there is no other.
-async fn read_held_record(
+pub(crate) async fn read_held_record(
     reader: &Reader,
     stream: &StreamKey,
     branch: Branch,

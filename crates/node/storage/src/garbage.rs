@@ -1,6 +1,6 @@
 //! Removes robots, and frees the space of blocks that are no longer needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +9,8 @@ use tokio::time::Instant;
 
 use crate::StoreError;
 use crate::block::Block;
+use crate::catalog::Manifest;
+use crate::cold::{ForkPrefix, list_fork_prefixes};
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
 use crate::index::{Entry, Node, Page, Search};
@@ -18,6 +20,7 @@ use crate::table::TableWriter;
 use crate::tables::{CatalogUpdate, Tables};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 /// A file is rewritten in the background once this share of its blocks is garbage.
 const BACKGROUND_GARBAGE_PERCENT: u64 = 60;
 /// The rewrite waits this long, because the next archiving passes usually release the rest of the file.
@@ -88,13 +91,53 @@ fn list_garbage_files(reader: &Reader, min_percent: u64) -> Vec<(u64, FileId)> {
 pub(crate) async fn collect_garbage(reader: Reader) -> Result<(), StoreError> {
     reread_damage(&reader).await;
     for (_, id) in list_garbage_files(&reader, 0) {
-        rewrite_file(&reader, id).await?;
+        rewrite_file(&reader, id, None).await?;
     }
+    release_fork_prefixes(&reader).await;
     Ok(())
 }
 
-/// Copies the blocks of `id` that are still needed to a new file, and removes `id`.
-async fn rewrite_file(reader: &Reader, id: FileId) -> Result<(), StoreError> {
+/// Removes the blocks of each [`ForkPrefix`] that is archived. Returns false if that must be repeated.
+async fn release_fork_prefixes(reader: &Reader) -> bool {
+    let mut is_complete = true;
+    for prefix in list_fork_prefixes(&reader.tables.streams.get_catalog().manifest) {
+        let release = async {
+            let blocks = prefix.list_archived_blocks(reader).await?;
+            for id in BTreeSet::from_iter(blocks.iter().filter_map(Entry::get_owner)) {
+                rewrite_file(reader, id, Some((prefix, &blocks))).await?;
+            }
+            // A concurrent rewrite can have moved a block.
+            Ok::<_, StoreError>(blocks.is_empty())
+        };
+        let result = release.await.inspect_err(|error| tracing::warn!(%error, "cannot release the prefix of a fork"));
+        is_complete &= result.unwrap_or(false);
+    }
+    is_complete
+}
+
+/// Releases the prefixes of forks after each import. It reads the archive, so it must not delay the collection of garbage.
+async fn follow_imports(reader: Reader) {
+    let (mut released_position, mut delay) = (None, MAINTENANCE_INTERVAL);
+    while reader.disk.check_failure().is_ok() {
+        tokio::time::sleep(delay).await;
+        let position = reader.tables.streams.get_catalog().manifest.import_position.clone();
+        match position == released_position || release_fork_prefixes(&reader).await {
+            true => (released_position, delay) = (position, MAINTENANCE_INTERVAL),
+            false => delay = (2 * delay).min(MAX_RETRY_DELAY),
+        }
+    }
+}
+
+/// Copies the blocks of `id` that are still needed to a new file, and removes `id`. It omits the blocks of `prefix`.
+async fn rewrite_file(reader: &Reader, id: FileId, prefix: Option<(ForkPrefix, &[Entry])>) -> Result<(), StoreError> {
+    let is_needed = |manifest: &Manifest, entry: &Entry| {
+        let is_released = |(prefix, blocks): (ForkPrefix, &[Entry])| {
+            entry.summary.stream == prefix.stream
+                && blocks.iter().any(|block| block.location == entry.location)
+                && prefix.is_block_archived(manifest, entry)
+        };
+        manifest.is_needed(entry) && !prefix.is_some_and(is_released)
+    };
     let _rewrite_lock = reader.tables.rewrite_lock.lock().await;
     let catalog = reader.tables.streams.get_catalog();
     if !catalog.manifest.files.contains_key(&id) {
@@ -109,7 +152,7 @@ async fn rewrite_file(reader: &Reader, id: FileId) -> Result<(), StoreError> {
     };
     let unrestored = catalog.list_unrestored_files();
     let is_kept = |entry: &Entry| {
-        catalog.manifest.is_needed(entry)
+        is_needed(&catalog.manifest, entry)
             || (entry.object.is_some()
                 && !catalog.manifest.is_removed(entry)
                 && unrestored.contains(&entry.location.file))
@@ -145,7 +188,7 @@ async fn rewrite_file(reader: &Reader, id: FileId) -> Result<(), StoreError> {
         Ok(Ok(table)) => {
             let mut update = CatalogUpdate::begin(&reader.tables).await;
             // Damage to a higher generation may have made a block needed again.
-            if !garbage.iter().any(|entry| update.catalog.manifest.is_needed(entry))
+            if !garbage.iter().any(|entry| is_needed(&update.catalog.manifest, entry))
                 && !update.catalog.list_unrestored_files().contains(&id)
             {
                 update.catalog.remove_table(id);
@@ -155,6 +198,9 @@ async fn rewrite_file(reader: &Reader, id: FileId) -> Result<(), StoreError> {
                 if let Some(table) = table {
                     update.catalog.add_table(table.index, table.data_bytes, &table.entries);
                     update.changed_streams = table.entries.iter().map(|entry| entry.summary.stream).collect();
+                }
+                if let Some((prefix, _)) = prefix {
+                    update.recompute_streams([prefix.stream].into(), Vec::new()).await?;
                 }
                 update.merge_indexes().await?;
                 return update.commit().await;
@@ -215,6 +261,7 @@ async fn evict_removed_files(reader: &Reader) {
 pub(crate) async fn run_garbage_collector(reader: Reader) {
     // It decides when damaged blocks become garbage.
     reader.disk.tasks.spawn(run_rereader(reader.clone()));
+    reader.disk.tasks.spawn(follow_imports(reader.clone()));
     let (mut deadlines, mut file_ids) = (BTreeMap::<FileId, Instant>::new(), Vec::<FileId>::new());
     while reader.disk.check_failure().is_ok() {
         tokio::time::sleep(MAINTENANCE_INTERVAL * 5).await;
@@ -225,7 +272,7 @@ pub(crate) async fn run_garbage_collector(reader: Reader) {
             let deadline = previous_deadlines.get(&id).copied().unwrap_or_else(|| Instant::now() + REWRITE_DELAY);
             deadlines.insert(id, deadline);
             if (needed_bytes == 0 || is_space_low || Instant::now() >= deadline)
-                && let Err(error) = rewrite_file(&reader, id).await
+                && let Err(error) = rewrite_file(&reader, id, None).await
             {
                 tracing::warn!(%error, "cannot collect garbage");
                 break;

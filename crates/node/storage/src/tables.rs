@@ -1,6 +1,6 @@
 //! What the store holds: its streams, its unindexed logs, and the catalog of its tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cbb_format::StreamKey;
@@ -10,7 +10,8 @@ use crate::StoreError;
 use crate::catalog::Catalog;
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
-use crate::index::write_index;
+use crate::index::{Entry, write_index};
+use crate::repair::Repair;
 use crate::streams::Streams;
 use crate::write_queue::WriteQueues;
 
@@ -177,6 +178,26 @@ impl<'a> CatalogUpdate<'a> {
         drop(self);
         tables.load_range_clocks().await;
         tables.disk.run_read(remove_files).await;
+        Ok(())
+    }
+
+    /// Derives the ranges of `streams` from the indexes again, after some of their blocks were removed or `new_entries` added.
+    pub async fn recompute_streams(
+        &mut self,
+        streams: BTreeSet<StreamKey>,
+        new_entries: Vec<Entry>,
+    ) -> Result<(), StoreError> {
+        let catalog = std::mem::take(&mut self.catalog);
+        let recompute = move |disk: &Disk| {
+            let mut repair = Repair::new(disk, catalog);
+            repair.suspect_streams(&streams, &new_entries);
+            let changed_streams = repair.finish()?;
+            repair.reports.into_iter().for_each(|report| disk.report_damage(report));
+            Ok((changed_streams, repair.catalog))
+        };
+        let (changed_streams, catalog) = self.tables.disk.try_write(recompute).await?;
+        self.changed_streams.extend(changed_streams);
+        self.catalog = catalog;
         Ok(())
     }
 

@@ -80,3 +80,42 @@ async fn cached_pages_do_not_hide_extents_whose_branches_are_renumbered() {
     store.insert(records, Priority::Bulk).await.unwrap();
     assert!(read_stream(&store, &chain.stream).await.unwrap() == expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_received_the_other_branch_first_releases_the_common_prefix() {
+    let (chain, plan) = (TestChain::generate(0, 100), crate::retention::create_plan(Timestamp::MAX - 1));
+    let (records, branch_records) = (chain.build_records(10), chain.fork_at(20).build_records(10));
+    // The primary lacks this branch, so it must stay.
+    let own_record = crate::retention::set_receipt(chain.fork_at(10).build_record(10, 19), chain.time);
+    for is_archived_first in [false, true] {
+        let objects = Arc::new(InMemory::new());
+        let [(primary_store, primary), (store, archive)] =
+            [open_empty_node(&objects, 0).await, open_empty_node(&objects, 1).await];
+        for record in records[..6].iter().chain(&branch_records[2..]) {
+            primary_store.insert(vec![record.clone()], Priority::Live).await.unwrap();
+        }
+        for record in branch_records.iter().chain(&records[2..6]).chain([&own_record]) {
+            store.insert(vec![record.clone()], Priority::Live).await.unwrap();
+        }
+        if is_archived_first {
+            let list_ranges = async || {
+                let records = read_stream(&store, &chain.stream).await.unwrap();
+                Vec::from_iter(records.iter().map(|record| record.get_summary().range))
+            };
+            let expected = list_ranges().await;
+            archive_records(&primary_store, &primary, Vec::new()).await;
+            archive.import_entries().await.unwrap();
+            // The paused clock skips to the store's next collection of garbage.
+            tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+            assert_eq!(list_ranges().await, expected);
+            let hot_ranges = store.list_hot_ranges(&chain.stream, Timestamp::MAX).await.unwrap();
+            assert_eq!(hot_ranges, [(2, SequenceRange::new(10, 19))]);
+        }
+        primary.apply_retention(plan.clone(), false, |_| ()).await.unwrap();
+        archive.release_copies().await.unwrap();
+        assert_eq!(archive.scrub(|_| ()).await.unwrap().damage, []);
+        let mut kept_records = read_stream(&store, &chain.stream).await.unwrap();
+        kept_records.retain(|record| record.get_summary().payload_bytes > 0);
+        assert!(kept_records == [own_record.clone()], "{} records have payloads", kept_records.len());
+    }
+}

@@ -15,7 +15,6 @@ use crate::error::ReadError;
 use crate::index::{Entry, Node, Search, read_all_entries};
 use crate::ranges::StreamRanges;
 use crate::reader::{IMPORT_SCOPE, MAX_ATTEMPTS, Reader, describe_exhausted_attempts};
-use crate::repair::Repair;
 use crate::table::TableWriter;
 use crate::tables::{CatalogUpdate, Tables};
 use crate::{Priority, StoreError};
@@ -205,17 +204,7 @@ async fn commit_import(
         update.catalog.add_table(table.index, table.data_bytes, &table.entries);
         update.changed_streams = table.entries.iter().map(|entry| entry.summary.stream).collect();
         if !rebuilt_streams.is_empty() {
-            let catalog = std::mem::take(&mut update.catalog);
-            let recompute = move |disk: &Disk| {
-                let mut repair = Repair::new(disk, catalog);
-                repair.suspect_streams(&rebuilt_streams, &table.entries);
-                let changed_streams = repair.finish()?;
-                repair.reports.into_iter().for_each(|report| disk.report_damage(report));
-                Ok((changed_streams, repair.catalog))
-            };
-            let (changed_streams, catalog) = reader.disk.try_write(recompute).await?;
-            update.changed_streams.extend(changed_streams);
-            update.catalog = catalog;
+            update.recompute_streams(rebuilt_streams, table.entries).await?;
             check_extents(&update)?;
         }
         update.merge_indexes().await?;

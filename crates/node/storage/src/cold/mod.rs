@@ -10,6 +10,7 @@ mod chunks;
 mod digests;
 mod import;
 mod object;
+mod prefixes;
 mod read;
 mod tier;
 
@@ -19,6 +20,7 @@ use cbb_format::{RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, T
 pub use chunks::Chunks;
 pub use import::ImportBatch;
 pub use object::{ColdBlock, Extent, ExtentId, ObjectBuilder};
+pub(crate) use prefixes::{ForkPrefix, list_fork_prefixes};
 pub(crate) use read::ColdReader;
 pub use tier::{ColdError, ColdTier, ImportCheckpoint, ObjectName};
 
