@@ -143,6 +143,14 @@ impl ColdTier for Context {
         self.codec.decode_block(bytes)
     }
 
+    async fn drop_deleted_extent(&self, extent: &Extent) -> Result<(), StoreError> {
+        // It reads the whole catalogue, so it is repeated no more often than a repair.
+        if !self.has_recent_failed_repair(&extent.object).await {
+            self.drop_deleted_fork_extents([extent]).await?;
+        }
+        Ok(())
+    }
+
     async fn handle_damage(&self, extent: &Extent, reason: String) -> DamageReport {
         self.intact_extents.lock().remove(&get_extent_id(extent));
         self.report_repair(&extent.object, reason, self.repair_object(extent).await)

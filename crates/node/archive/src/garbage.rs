@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 
 use crate::ArchiveError;
 use crate::archive::Context;
-use crate::catalog::{Cursor, EntryName, get_extent_id};
+use crate::catalog::{CatalogEntry, Cursor, EntryName, ExtentId, get_extent_id};
+use crate::envelope::encode_envelope;
 use crate::objects::{OBJECTS_PREFIX, get_parity_path, get_shard_prefix, parse_object_id};
 
 /// For each catalogue, the entries up to which no remaining object has a replaced extent.
@@ -28,6 +29,8 @@ pub(crate) struct ObjectUsage {
     /// The other extents of the objects in which higher generations cover an extent. The index lacks
     /// those that duplicate another primary's, so they are identified by their sequences.
     pub remainders: BTreeMap<StreamKey, SequenceSet>,
+    /// The extents that higher generations cover and that no entry declares as replaced, each with its catalogue.
+    undeclared: BTreeMap<ExtentId, ShardId>,
     /// Whether an entry is damaged or missing, so that an object can have extents that no entry names.
     has_lost_entry: bool,
     /// The ends of the catalogues that were read.
@@ -90,7 +93,7 @@ impl Context {
         // The index must know the branch of every listed extent before it can call one covered.
         self.import_entries(&[]).await?;
         let (mut extents, mut replaced, losses) = (Vec::new(), BTreeSet::new(), self.list_losses());
-        let mut remainders = BTreeMap::<_, SequenceSet>::new();
+        let (mut remainders, mut undeclared) = (BTreeMap::<_, SequenceSet>::new(), BTreeMap::new());
         let mut has_lost_entry = listings.iter().any(|(_, names)| EntryName::has_gap(names));
         for (shard, names) in listings {
             let mut entries = self.read_entries(shard, names);
@@ -106,19 +109,21 @@ impl Context {
                 for extent in others.iter().filter(|extent| objects.contains(&extent.object)) {
                     remainders.entry(extent.summary.stream).or_default().insert(extent.summary.range.sequences);
                 }
-                replaced.extend(covered.into_iter().map(get_extent_id).chain(entry.replaced));
+                undeclared.extend(covered.into_iter().map(|extent| (get_extent_id(extent), shard)));
+                replaced.extend(entry.replaced);
             }
         }
+        undeclared.retain(|id, _| replaced.insert(*id));
         let needed = extents.iter().filter(|extent| !replaced.contains(extent)).map(|extent| extent.0).collect();
         let replaced = BTreeSet::from_iter(replaced.into_iter().map(|extent| extent.0));
         has_lost_entry |= !replaced.is_subset(&extents.into_iter().map(|extent| extent.0).collect());
-        Ok(ObjectUsage { replaced, needed, remainders, has_lost_entry, cursors })
+        Ok(ObjectUsage { replaced, needed, remainders, undeclared, has_lost_entry, cursors })
     }
 
     /// Deletes the objects of `relatives` of which every extent is replaced.
     /// An object that no entry mentions is kept, because its entry may have been lost.
     pub async fn collect_shared_garbage(&self, relatives: &[ShardId]) -> Result<u64, ArchiveError> {
-        let ObjectUsage { replaced, mut needed, has_lost_entry, cursors, .. } =
+        let ObjectUsage { replaced, mut needed, undeclared, has_lost_entry, cursors, .. } =
             self.read_object_usage(relatives).await?;
         // The index has compared the hashes and found the replacement's object, which a declaration does not show.
         for shard in self.cluster.list_shards().iter().filter(|it| !replaced.is_empty() && relatives.contains(&it.id)) {
@@ -132,6 +137,14 @@ impl Context {
         if has_lost_entry {
             let unused = self.select_unused_objects(relatives, garbage.keys().copied().collect()).await?;
             needed.extend(garbage.extract_if(.., |id, _| !unused.contains(id)).map(|(id, _)| id));
+        }
+        // Another replica can have such an extent on a branch of its own, and would take its deletion for damage.
+        let mut entries = BTreeMap::<ShardId, CatalogEntry>::new();
+        for (id, shard) in undeclared.into_iter().filter(|(id, _)| !needed.contains(&id.0)) {
+            entries.entry(shard).or_default().replaced.push(id);
+        }
+        for (shard, entry) in entries {
+            self.commit_entry(shard, encode_envelope(&entry)).await?;
         }
         let deleted_count = self.delete_objects(garbage).await?;
         if replaced.is_disjoint(&needed) {

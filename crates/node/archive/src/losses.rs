@@ -200,18 +200,35 @@ impl Context {
         Ok(!robots.is_empty())
     }
 
+    /// Compares the forked streams of `extents` with the whole catalogue, which drops their replaced extents whose objects
+    /// are deleted. Replicas assign expired entries to different branches, so a replacement need not hide its original.
+    pub async fn drop_deleted_fork_extents<'a>(
+        &self,
+        extents: impl IntoIterator<Item = &'a Extent>,
+    ) -> Result<(), ArchiveError> {
+        let mut robots = Vec::new();
+        for robot in extents.into_iter().map(|extent| extent.summary.stream.robot) {
+            robots.extend(self.store.list_streams(robot).iter().any(|status| status.is_forked).then_some(robot));
+        }
+        if robots.is_empty() { Ok(()) } else { self.import_entries(&robots).await }
+    }
+
     /// Reports the destroyed extents that overlap `sequences`, and drops them from the index.
     pub async fn declare_losses(&self, sequences: &StreamSequences) -> Result<(), ArchiveError> {
-        let (mut destroyed, mut is_imported) = (Vec::new(), false);
+        let (mut damaged, mut destroyed) = (BTreeMap::new(), Vec::new());
         for extent in self.list_overlapping_extents(sequences).await? {
-            if !self.has_damaged_root(&extent).await? {
-                continue;
+            if self.has_damaged_root(&extent).await? {
+                damaged.insert(get_extent_id(&extent), extent);
             }
-            // Retention on another node may have replaced it.
-            if !std::mem::replace(&mut is_imported, true) {
-                self.import_entries(&[]).await?;
-            }
-            if !self.store.is_extent_superseded(&extent) && self.is_destroyed(&extent, false).await == Ok(true) {
+        }
+        if damaged.is_empty() {
+            return Ok(());
+        }
+        // Retention on another node may have replaced them.
+        self.import_entries(&[]).await?;
+        self.drop_deleted_fork_extents(damaged.values()).await?;
+        for extent in self.list_overlapping_extents(sequences).await? {
+            if damaged.contains_key(&get_extent_id(&extent)) && self.is_destroyed(&extent, false).await == Ok(true) {
                 self.intact_extents.lock().remove(&get_extent_id(&extent));
                 destroyed.push(extent);
             }

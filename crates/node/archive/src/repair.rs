@@ -68,6 +68,12 @@ impl Context {
         report
     }
 
+    /// Whether [`Context::repair_object`] would return an earlier error for `object`.
+    pub async fn has_recent_failed_repair(&self, object: &ObjectName) -> bool {
+        let repairs = self.recent_repairs.lock().await;
+        repairs.get(&object.path).is_some_and(|(time, result)| result.is_err() && time.elapsed() < RESULT_LIFETIME)
+    }
+
     /// Makes reads of `extent` return its original bytes again. It fails with [`ArchiveError::Damaged`] only if it has
     /// read every version of the object.
     pub async fn repair_object(&self, extent: &Extent) -> Result<(), ArchiveError> {

@@ -176,6 +176,11 @@ impl Reader {
         }
         // A repair can outlast the query that found the damage.
         let (_, extent) = Extent::from_entry(&extent).expect("the search reads no pages of extents");
+        let (importer, candidate) = (tier.clone(), extent.clone());
+        self.disk.run_detached(async move { importer.drop_deleted_extent(&candidate).await }).await?;
+        if self.search_boxed(stream, find_extent).await?.is_none() {
+            return Ok(None);
+        }
         self.disk.run_detached(async move { Ok(Some(tier.handle_damage(&extent, reason).await)) }).await
     }
 

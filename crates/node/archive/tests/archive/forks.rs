@@ -119,3 +119,59 @@ async fn replica_that_received_the_other_branch_first_releases_the_common_prefix
         assert!(kept_records == [own_record.clone()], "{} records have payloads", kept_records.len());
     }
 }
+
+/// Runs passes on changing primaries, each of which has missed some records of two branches.
+async fn run_random_passes(seed: u64) {
+    let mut counter = seed << 32;
+    let mut choose_index = |count: usize| {
+        counter += 1;
+        usize::from(cbb_crypto::sha256(&[&counter.to_le_bytes()]).0[0]) % count
+    };
+    let (objects, chain, mut nodes) = (Arc::new(InMemory::new()), TestChain::generate(0, 200), Vec::new());
+    for index in 0..3 {
+        nodes.push(open_empty_node(&objects, index).await);
+    }
+    let (mut branches, mut saved, mut cutoff) = ([(chain.clone(), 0), (chain.fork_at(20), 20)], Vec::new(), 0);
+    for time in (0..60).map(|step| chain.time + step * 1_000_000_000) {
+        let node_index = choose_index(3);
+        let archive = &nodes[node_index].1;
+        match choose_index(8) {
+            0 => drop(archive.archive_records(time, |_| ()).await.unwrap()),
+            1 | 2 => {
+                cutoff = time - 8_000_000_000;
+                archive.apply_retention(crate::retention::create_plan(cutoff), false, |_| ()).await.unwrap();
+            }
+            _ => {
+                let branch_index = if branches[0].1 < 20 { 0 } else { choose_index(2) };
+                let (branch, first) = &mut branches[branch_index];
+                let end = (*first + 1 + choose_index(8) as u64).min(200);
+                let record = crate::retention::set_receipt(branch.build_record((*first).min(199), end - 1), time);
+                let absent_index = choose_index(6);
+                for (_, (store, _)) in nodes.iter().enumerate().filter(|(index, _)| *index != absent_index) {
+                    store.insert(vec![record.clone()], Priority::Live).await.unwrap();
+                }
+                *first = end;
+                saved.push(record);
+            }
+        }
+    }
+    for (_, archive) in nodes.iter().chain(&nodes) {
+        archive.archive_records(Timestamp::MAX, |_| ()).await.unwrap();
+    }
+    saved.retain(|record| record.get_summary().received_at >= cutoff);
+    for (store, archive) in &nodes {
+        let records = read_stream(store, &chain.stream).await.unwrap();
+        let ranges = BTreeSet::from_iter(records.iter().map(|record| record.get_summary().range));
+        assert!(saved.iter().all(|record| ranges.contains(&record.get_summary().range)), "an unexpired record is lost");
+        archive.shutdown();
+        store.close().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_of_a_fork_on_changing_primaries_leaves_no_damage() {
+    // With the last two, a primary deletes an extent that another replica has on a branch of its own.
+    for seed in (0..20).chain([240, 262]) {
+        run_random_passes(seed).await;
+    }
+}

@@ -75,6 +75,11 @@ pub trait ColdTier: Send + Sync {
     /// Decodes and verifies the bytes of a [`ColdBlock`]. It blocks.
     fn decode_block(&self, bytes: &Bytes) -> Result<Vec<StoredRecord>, FormatError>;
 
+    /// Removes the unreadable `extent` from the store if retention has deleted it, although no higher generation hides it.
+    async fn drop_deleted_extent(&self, _extent: &Extent) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Tries to repair the shared object of `extent`, and reports the result.
     async fn handle_damage(&self, extent: &Extent, reason: String) -> DamageReport;
 
