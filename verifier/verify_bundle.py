@@ -1540,10 +1540,8 @@ LOSS_TYPES = {f"cbb.loss:{4**exponent}" for exponent in range(17)}
 
 def find_loss_start(trunk: list[Entry], loss: Entry, version: int) -> tuple[Entry | None, int]:
     """Return the entry before `loss` began, and how far it reaches before its chain, or MAX."""
-    first_time = int.from_bytes(loss.payload or b"", "little")
+    first_time = int.from_bytes(loss.payload or b"", "little", signed=version > 2)
     age_ns = max(0, loss.monotonic_time - first_time)
-    if version > 2 and first_time == 0:
-        age_ns = max(age_ns, int(loss.type.partition(":")[2]) * 10**9)
     age_ms = -(-age_ns // 10**6)
     start = min(loss.monotonic_time, MAX) - (age_ms * 10**6 if age_ms < 2**32 - 1 else MAX)
     earlier = [e for e in trunk if e.sequence < loss.sequence]

@@ -228,11 +228,12 @@ impl Linker<'_> {
                 let kind = match event {
                     SystemEvent::Shutdown => EntryKind::Shutdown,
                     SystemEvent::Overflow { .. } => EntryKind::Overflow,
-                    SystemEvent::Loss { first_monotonic_time, max_age_ns } => {
-                        let age_ns = decoded.get_header(*row).monotonic_time.saturating_sub(*first_monotonic_time);
-                        // Only the type states an age that exceeds the clock's reading.
-                        let is_saturated = *first_monotonic_time == 0 && self.version >= BundleVersion::V3;
-                        let age_ns = if is_saturated { age_ns.max(*max_age_ns) } else { age_ns };
+                    &SystemEvent::Loss { first_monotonic_time, .. } => {
+                        let time = decoded.get_header(*row).monotonic_time;
+                        let age_ns = match self.version >= BundleVersion::V3 {
+                            true => time.saturating_sub_signed(first_monotonic_time.cast_signed()),
+                            false => time.saturating_sub(first_monotonic_time),
+                        };
                         EntryKind::Loss { age_ms: age_ns.div_ceil(1_000_000).try_into().unwrap_or(u32::MAX) }
                     }
                     _ => continue,

@@ -625,8 +625,14 @@ impl ChainWriter {
             let adjacent_times = self.declared_times.take().filter(|times| times.contains(&start));
             if first_monotonic_time < self.head.monotonic_time {
                 let max_age_ns = self.clock.get_monotonic_time().saturating_sub(first_monotonic_time);
-                let max_age_ns = max_age_ns.saturating_add(earlier_age_ns);
                 self.append_system_event(&SystemEvent::Loss { first_monotonic_time, max_age_ns });
+                // Nodes of earlier releases ignore a negative time, so it has an entry of its own.
+                if earlier_age_ns > 0 {
+                    self.append_system_event(&SystemEvent::Loss {
+                        first_monotonic_time: 0_i64.saturating_sub_unsigned(earlier_age_ns).cast_unsigned(),
+                        max_age_ns: max_age_ns.saturating_add(earlier_age_ns),
+                    });
+                }
             }
             self.append_system_event(&SystemEvent::Overflow {
                 refused_count: count,

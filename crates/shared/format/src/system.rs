@@ -93,6 +93,7 @@ pub enum SystemEvent {
     },
     /// Events were lost since `first_monotonic_time`, which is before the preceding entry.
     Loss {
+        /// A time before the clock's start is in two's complement.
         first_monotonic_time: u64,
         /// The entry's type states this, rounded up.
         max_age_ns: u64,

@@ -107,7 +107,7 @@ pub fn record_late_loss(name: &str, start_boot: fn(&mut Robot, i64), age_s: u64)
     let (now, max_age_ns) = (parse(robot.segments.last().unwrap()).seals[0].body.monotonic_time, age_s * SECOND as u64);
     robot.record_system(
         at(31_000),
-        &SystemEvent::Loss { first_monotonic_time: now.saturating_sub(max_age_ns), max_age_ns },
+        &SystemEvent::Loss { first_monotonic_time: now.wrapping_sub(max_age_ns), max_age_ns },
     );
     robot.seal();
     robot
@@ -122,8 +122,9 @@ fn declared_loss_reaches_into_an_earlier_boot() {
     };
     assert_eq!(list_spans(Robot::restart_agent, 18), [(Reason::Overflow, 12)]);
     assert_eq!(list_spans(Robot::restart_agent, 15), []);
-    // An age beyond the new clock's reading is known only as the type's bound, of 64 s or 4 s.
-    assert_eq!(list_spans(Robot::boot, 18), [(Reason::Overflow, 10)]);
+    // These ages exceed the new clock's reading.
+    assert_eq!(list_spans(Robot::boot, 18), [(Reason::Overflow, 12)]);
+    assert_eq!(list_spans(Robot::boot, 15), []);
     assert_eq!(list_spans(Robot::boot, 3), []);
 }
 

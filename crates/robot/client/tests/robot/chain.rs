@@ -287,11 +287,17 @@ async fn states_the_age_of_a_loss_that_began_before_the_monotonic_clock() {
     sleep(SECOND).await;
     let age = Duration::from_secs(4_u64.pow(14) + 1);
     assert!(age.as_nanos() > 4 * u128::from(robot.get_monotonic_time()));
+    let start_time = robot.get_monotonic_time().cast_signed() - age.as_nanos() as i64;
     robot.report_dropped_events(0, age);
     robot.shutdown(SECOND).await.unwrap();
     machine.drain().await;
     let entries = cluster.lock_store().verify_chain(machine.chain);
     assert!(entries.iter().any(|entry| entry.event_type == format!("cbb.loss:{}", 4_u64.pow(15))));
+    let start_times = entries.iter().filter_map(|entry| match entry.system_event {
+        Some(SystemEvent::Loss { first_monotonic_time, .. }) => Some(first_monotonic_time.cast_signed()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(start_times), [0, start_time]);
 }
 
 /// Input that stays unread from a monotonic time on.
