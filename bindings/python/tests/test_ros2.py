@@ -75,7 +75,8 @@ def test_reaction_cites_the_message_that_caused_it(fleet: Fleet) -> None:
 
     events = fleet.list_events(include_system=True)
     obstacles = {event["hash"]: event for event in events if event["type"] == "/obstacle"}
-    assert len({event["payload"] for event in obstacles.values()}) == 1
+    # Fast CDR leaves the three padding bytes after the empty `frame_id` uninitialized.
+    assert len({it["payload"][:17] + it["payload"][20:] for it in obstacles.values()}) == 1
     citations = [c for event in events if event["type"] == "/cmd_vel" for c in event["citations"]]
     assert all(c["status"] == "resolved" and c["hash"] in obstacles for c in citations)
     cited_sequences = [citation["sequence"] for citation in citations]
