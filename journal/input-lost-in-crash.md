@@ -10,6 +10,8 @@ restart.
 An agent was killed right after its start, when it had answered three events from its downtime. Their time was covered
 without them.
 
+A later test found that a lost pose or retained value leaves the old one in force in the same way.
+
 ## Cause
 
 The next boot knew only that events after the last written entry can be lost. It continued that entry's zone, and
@@ -17,32 +19,33 @@ could not know that a lost event was older.
 
 ## Fix
 
-A boot has no zone if the previous one has no shutdown entry and `clock.toml` shows that the operating system kept running.
-A `cbb.overflow` in its place was rejected: it would add a second reason to every unclean restart.
+Before it answers, the agent writes to `loss.toml`, without a sync, what the spool lacks: a new zone, the start of a loss that precedes
+the head, or the time of a retained event. A boot that lacks the entry continues that zone, or declares the loss. The C and Python clients report an
+unanswered request themselves.
 
-Before it answers, the agent writes the start of any loss that precedes the head to `loss.toml`, without a sync. A boot
-that lacks the declaring entry records it again. A client reports an unanswered request itself. Rejected: answering only after a sync, because
-clients wait 10 ms for a token and late events would get none; and having clients keep answered requests, which
-does nothing for stdio.
+Rejected: answering only after a sync, because clients wait 10 ms for a token and such events would get none. Having clients keep answered
+requests does nothing for stdio. A `cbb.overflow` after every crash would add a second reason to each unclean restart.
+
+Tried and undone (63229a5a): clearing the zone after every crash. That covered unanswered lines too. But a crash that lost nothing then
+selected the robot for every zone, hid its events from `search --zone`, and let an outdated `cbb robot locate` make it `elsewhere`.
+That commit had also changed the kill in `covers_a_robot_that_restarted_elsewhere_without_exporting_its_entries` to a power cut; the kill is restored.
 
 ## What remains
 
-After a power cut the zone stays. The disk is the same whether or not a change was lost, so the only fix in the writer
-is to clear the zone at every such boot. Most robots are switched off without a shutdown, and b6ae856 promised them the
-zone across boots: `search --zone` would miss their events every day. A zone change is sealed at once, so it is lost only within
-one sync of the cut, or behind a stall. Having both needs a zone that selects but does not exclude, which is a new record format.
+The old zone stays after a power cut, a crash of a process that embeds the library, or an unanswered line that its producer does not
+report. The disk is the same whether or not a change was lost. A fix needs a zone that selects but does not exclude, which is a new record format.
 
-A power cut, or a crash of a process that embeds the library, also ends the producer. A late event that is lost then leaves
-the same record as one that the producer had not yet handed over: its span is covered, because
-[its loss is never declared](loss-declared-in-a-later-run.md).
+A lost pose leaves the previous one in force until the next. Storing each would add a write to nearly every request.
+
+A lost declaration is restored only within one boot of the operating system, and not by salvage, which cannot sign.
+After a reboot its age would need the downtime, which only the wall clock has.
 
 ## Cost
 
-After a crash, a robot is located only by its poses until it names a zone, and `search --zone` misses those events. A request that declares
-such a loss waits for one write to the page cache; if the file system hangs, once for 2 s.
+Such a request waits for one write to the page cache; if the file system hangs, once for 2 s.
 
 ## Test
 
-`keeps_no_zone_that_a_line_lost_in_a_crash_can_have_replaced` and
-`names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash`.
-`known-issues/cases/zone_change_lost_in_power_cut_leaves_old_zone.py` is expected to fail.
+`keeps_the_zone_of_an_event_that_a_crash_lost`, `confirms_no_retained_value_whose_successor_was_answered_and_lost_in_a_crash` and
+`names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash`. In `known-issues/cases/`, `zone_change_lost_in_crash_leaves_old_zone.py`,
+`pose_lost_in_crash_leaves_old_pose.py` and `late_event_lost_before_salvage_is_covered.py` are expected to fail.

@@ -7,7 +7,8 @@
 **Cause.** The pipe's access time outlasts its content. An arrival at the monotonic time 0 then read as a loss older than the clock.
 
 **Fix.** The agent doubles the pipe's capacity, which the kernel resets together with the content. Without that mark, input dates from the
-last write. No arrival is before the time 1. The cost: if another process holds a pipe open that no agent has had, and its producer
+last write. No arrival is before the time 1. A second test showed that this misdated the lines in a supervisor's pipe, so a read-write
+descriptor, as systemd passes it, counts as marked. The cost: if the first agent opens a pipe read-only that another process holds, and its producer
 still writes at the agent's start, earlier lines are dated late. The kernel keeps no time of the first write.
 
-**Test.** `ignores_the_last_access_of_a_named_pipe_that_was_closed_since`.
+**Test.** `ignores_the_last_access_of_a_named_pipe_that_was_closed_since`. `known-issues/cases/line_in_named_pipe_is_dated_late.py` is expected to fail.

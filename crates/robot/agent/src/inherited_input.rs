@@ -5,13 +5,18 @@ use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::{FsWord, fstatfs};
+use rustix::fs::{FsWord, OFlags, fcntl_getfl, fstatfs};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 
 /// The file system of anonymous pipes.
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
 /// Twice the default capacity of a pipe. The kernel resets it, and discards the content, when the last user closes it.
 const MARKED_PIPE_BYTES: usize = 128 << 10;
+
+/// Whether the named pipe `file` is known to accept writes without an agent. A supervisor opens it read-write for that.
+fn is_held_open(file: &File) -> io::Result<bool> {
+    Ok(fcntl_getfl(file)?.contains(OFlags::RDWR) || fcntl_getpipe_size(file)? >= MARKED_PIPE_BYTES)
+}
 
 /// Returns how old the unread input of `file` can be, and marks `file` so that the next agent recognizes it.
 pub(crate) fn find_input_age(file: &File) -> io::Result<Duration> {
@@ -23,7 +28,7 @@ pub(crate) fn find_input_age(file: &File) -> io::Result<Duration> {
         (empty_time, file.set_times(FileTimes::new().set_accessed(now).set_modified(mark)))
     } else if !metadata.file_type().is_fifo() {
         return Ok(Duration::ZERO);
-    } else if fstatfs(file)?.f_type == PIPEFS_MAGIC || fcntl_getpipe_size(file)? >= MARKED_PIPE_BYTES {
+    } else if fstatfs(file)?.f_type == PIPEFS_MAGIC || is_held_open(file)? {
         (metadata.accessed()?, Ok(()))
     } else {
         // The access time of a named pipe outlasts its content, so only the last write shows a wait.

@@ -81,7 +81,7 @@ impl Session {
             self.line_arrival = self.splitter.has_partial_line().then(|| self.line_arrival.unwrap_or(arrival));
         }
         self.stream.mark_executed();
-        self.executor.store_pending_loss().await;
+        self.executor.store_pending_state().await;
         Ok(chunk?.is_some())
     }
 
@@ -171,9 +171,9 @@ impl RequestExecutor {
 
     /// Precedes the responses, because a client reports only unanswered requests as lost in a crash of the agent.
     /// A stall is waited for only once.
-    async fn store_pending_loss(&mut self) {
+    async fn store_pending_state(&mut self) {
         let timeout = if self.is_loss_file_stalled { Duration::ZERO } else { WRITE_STALL_TIMEOUT };
-        self.is_loss_file_stalled = tokio::time::timeout(timeout, self.robot.store_pending_loss()).await.is_err();
+        self.is_loss_file_stalled = tokio::time::timeout(timeout, self.robot.store_pending_state()).await.is_err();
     }
 
     fn record_event(&self, request: ParsedRequest, arrival: Arrival) -> Result<Response, RequestError> {

@@ -249,11 +249,14 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("events");
         rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
-        let open_pipe = || File::options().read(true).write(true).open(&path).unwrap();
+        let open_pipe =
+            || [true, false].map(|can_write| File::options().read(true).write(can_write).open(&path).unwrap());
         for is_kept_open in [true, false] {
-            let _stream = is_kept_open.then_some(add_stream(&open_pipe()));
-            let pipe = open_pipe();
-            assert_eq!(is_dated_from_last_access(&pipe, &pipe), is_kept_open);
+            let _stream = is_kept_open.then_some(add_stream(&open_pipe()[1]));
+            let [writer, reader] = open_pipe();
+            assert_eq!(is_dated_from_last_access(&reader, &writer), is_kept_open);
         }
+        let [supervised_pipe, _] = open_pipe();
+        assert!(is_dated_from_last_access(&supervised_pipe, &supervised_pipe));
     }
 }

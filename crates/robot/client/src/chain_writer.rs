@@ -14,7 +14,7 @@ use cbb_format::{
 use cbb_platform::{Clock, Platform};
 
 use crate::clock_file::ClockFile;
-use crate::loss_file::PendingLoss;
+use crate::loss_file::{PendingLoss, PendingState, PendingZone};
 use crate::spool::{ChainState, EncodedSegment, SEGMENT_TARGET_BYTES, SegmentDescriptor};
 use crate::time_bounds::TimeBounds;
 use crate::update_order::{NewestUpdate, Update, UpdateOrder};
@@ -206,12 +206,12 @@ impl ChainWriter {
     }
 
     /// Continues the chain of `state` after sealing its unsealed tail, in a boot that began at `start_time`.
-    /// `has_crashed` means that the previous boot's process died while the operating system kept running.
+    /// `lost_state` is what the previous boot had accepted and did not write.
     pub fn start_boot(
         platform: &Platform,
         key: SigningKey,
         state: &ChainState,
-        has_crashed: bool,
+        lost_state: PendingState,
         spool_limit_bytes: u64,
         start_time: u64,
     ) -> Self {
@@ -231,25 +231,43 @@ impl ChainWriter {
         // A skipped number makes the span of that boot an unclean restart.
         writer.boot = writer.head.boot + 1 + u32::from(state.has_unwritten_boot);
         writer.follows_shutdown = state.is_shut_down && !state.has_unwritten_boot;
-        // The crash can have lost a zone change, which a producer that outlives it does not repeat.
-        writer.pending_zone = (state.is_zone_observed || state.has_unwritten_boot || has_crashed).then(Name::default);
+        writer.pending_zone = match lost_state.zone {
+            Some(zone) if !state.has_unwritten_boot => Some(zone.name),
+            _ => (state.is_zone_observed || state.has_unwritten_boot).then(Name::default),
+        };
         writer.previous_boot_end_time = writer.head.monotonic_time;
         (writer.input_start_time, writer.entry_time) = (start_time, Some(start_time));
         writer.boot_sequence = writer.next_sequence;
         writer.append_system_event(&SystemEvent::Boot { last_sealed_sequence });
         writer.entry_time = None;
+        if let Some(loss) = lost_state.loss {
+            let now = writer.clock.get_monotonic_time();
+            writer.add_refusals(0, now.cast_signed().abs_diff(loss.start_time));
+            writer.append_deferred_entries();
+        }
         writer
     }
 
-    /// Declares `loss`, whose entry an earlier boot with this monotonic clock did not write.
-    pub fn restore_loss(&mut self, loss: PendingLoss) {
-        self.add_refusals(0, self.clock.get_monotonic_time().cast_signed().abs_diff(loss.start_time));
-        self.append_deferred_entries();
+    /// Returns what a crash would hide now, if anything.
+    pub fn get_pending_state(&self) -> Option<PendingState> {
+        let (sequence, name) = match &self.pending_zone {
+            Some(zone) if *zone != self.head.zone || self.refusals.is_some() => (self.next_sequence, zone),
+            _ => (self.head.zone_since_sequence, &self.head.zone),
+        };
+        let zone = (sequence >= self.durable_count)
+            .then(|| PendingZone { position: (self.boot, sequence), name: name.clone() });
+        let loss = self.get_pending_loss();
+        (zone.is_some() || loss.is_some()).then_some(PendingState { loss, zone })
     }
 
-    /// Returns the losses that began before the head, unless durable entries declare all of them.
-    pub fn get_pending_loss(&self) -> Option<PendingLoss> {
+    fn get_pending_loss(&self) -> Option<PendingLoss> {
         self.pending_loss.filter(|loss| loss.position.1 >= self.durable_count)
+    }
+
+    /// Makes the span from `start_time` a loss unless the entry `sequence` is written.
+    fn add_pending_loss(&mut self, start_time: i64, sequence: u64) {
+        let start_time = self.get_pending_loss().map_or(start_time, |loss| loss.start_time.min(start_time));
+        self.pending_loss = Some(PendingLoss { position: (self.boot, sequence), start_time });
     }
 
     /// Records the valid part of `event`, and counts it as refused if that is not all of it.
@@ -273,7 +291,7 @@ impl ChainWriter {
             latest,
             source: Some(event.source.unwrap_or_default()),
             is_late: is_late(earliest, now),
-            precedes_boot: is_late(earliest, now) && earliest < self.input_start_time,
+            precedes_boot: earliest < self.input_start_time,
         };
         let event =
             &event.omit_invalid_fields(omissions).inspect_err(|_| self.refuse_event(event, update, loss_age_ns))?;
@@ -290,6 +308,9 @@ impl ChainWriter {
         self.entry_time = Some(get_entry_time(self));
         self.append_deferred_entries();
         let token = self.append_located_event(event, update);
+        if event.retained {
+            self.add_pending_loss(self.head.monotonic_time.cast_signed(), token.sequence);
+        }
         if self.check_outdated_value(event, update) {
             // No pose or retained value is trusted across an overflow entry.
             let time = self.head.monotonic_time;
@@ -549,11 +570,8 @@ impl ChainWriter {
         refusals.last_monotonic_time = now;
         self.refused_event_count = self.refused_event_count.saturating_add(count);
         if now.saturating_sub(age_ns) < self.head.monotonic_time {
-            let start_time = now.cast_signed().saturating_sub_unsigned(age_ns);
-            let start_time = self.get_pending_loss().map_or(start_time, |loss| loss.start_time.min(start_time));
             // Refusals precede every other entry.
-            let position = (self.boot, self.next_sequence);
-            self.pending_loss = Some(PendingLoss { chain: self.head.chain, position, start_time });
+            self.add_pending_loss(now.cast_signed().saturating_sub_unsigned(age_ns), self.next_sequence);
         }
     }
 

@@ -172,9 +172,10 @@ impl RobotDirectory {
     /// Writes `value` in place and without a sync, padded with spaces to `length` bytes.
     pub(crate) fn overwrite_toml(&self, name: &str, value: &impl Serialize, length: usize) -> Result<(), ClientError> {
         let text = toml::to_string(value).map_err(|error| self.create_invalid_file_error(name, error))?;
-        let path = self.path.join(name);
+        let (path, mut bytes) = (self.path.join(name), text.into_bytes());
+        bytes.resize(length.max(bytes.len()), b' ');
         (self.file_system.open(&path, OpenMode::Write))
-            .and_then(|file| file.write_all_at(format!("{text:length$}").as_bytes(), 0))
+            .and_then(|file| file.write_all_at(&bytes, 0))
             .map_err(ClientError::from_io(&path))
     }
 

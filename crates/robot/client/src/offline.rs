@@ -73,14 +73,8 @@ impl OfflineRobot {
         let loss_file = LossFile::new(directory.clone(), clock_id.clone());
         let mut last_boot = None;
         let mut chain = if let Some((state, key)) = state.zip(signing_key) {
-            let has_crashed = !state.is_shut_down && stored_clock.is_some();
-            let mut chain = ChainWriter::start_boot(&platform, key, &state, has_crashed, limit_bytes, start_time);
-            if let Some(loss) = loss_file.read_loss()
-                && loss.chain == state.last_seal.chain
-                && loss.position > state.last_position
-            {
-                chain.restore_loss(loss);
-            }
+            let lost_state = loss_file.read_state(&state);
+            let chain = ChainWriter::start_boot(&platform, key, &state, lost_state, limit_bytes, start_time);
             last_boot = Some(chain.get_head().boot - 1 - u32::from(state.has_unwritten_boot));
             chain
         } else {

@@ -174,15 +174,17 @@ impl Robot {
         });
     }
 
-    /// Makes the losses and the spans of late events so far outlast a crash of this process. It waits for no sync.
-    pub async fn store_pending_loss(&self) {
-        let get_pending_loss = || self.shared.recording.lock().chain.get_pending_loss();
-        if get_pending_loss().is_none() {
+    /// Makes the zone, the losses and the spans of late events so far outlast a crash of this process, and has the
+    /// next boot declare a lost retained event. It waits for no sync.
+    pub async fn store_pending_state(&self) {
+        let get_pending_state = || self.shared.recording.lock().chain.get_pending_state();
+        if get_pending_state().is_none() {
             return;
         }
         let mut file = self.shared.loss_file.clone().lock_owned().await;
-        if let Some(loss) = get_pending_loss().filter(|loss| !file.has_loss(loss)) {
-            self.shared.platform.run_blocking(WorkClass::Disk, move || file.write_loss(loss)).await;
+        if let Some(state) = get_pending_state().filter(|state| !file.has_state(state)) {
+            let chain = self.shared.chain;
+            self.shared.platform.run_blocking(WorkClass::Disk, move || file.write_state(chain, state)).await;
         }
     }
 

@@ -14,7 +14,7 @@ pub(crate) struct Update<'a> {
     pub source: Option<&'a str>,
     /// Whether it can be older than [`crate::MAX_EVENT_DELAY`].
     pub is_late: bool,
-    /// Whether it is late, and can be older than an entry of an earlier boot, whose updates' times are unknown.
+    /// Whether it can be older than an entry of an earlier boot, whose updates' times are unknown.
     pub precedes_boot: bool,
 }
 

@@ -162,45 +162,36 @@ async fn clears_the_zone_only_if_the_lost_part_of_an_event_can_name_one() {
     assert_eq!(zones, ["dock", "dock", "dock", "", "gate", ""]);
 }
 
+async fn start_cluster_with_rarely_written_cart() -> TestCluster {
+    let cluster = start_cluster_with_cart().await;
+    let directory = RobotDirectory::new(&Platform::system(), &cluster.get_path("cart"));
+    let mut config = directory.read_config().unwrap();
+    // Only an urgent event or a zone change writes the spool before the agent is killed.
+    let options = &mut config.options;
+    (options.seal_interval_ms, options.heartbeat_interval_ms, options.tail_interval_ms) = (60_000, 60_000, 0);
+    directory.write_config(&config).unwrap();
+    cluster
+}
+
 #[tokio::test]
-async fn keeps_no_zone_that_a_line_lost_in_a_crash_can_have_replaced() {
-    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
-    let lines = ["dock-7", "aisle-1"].map(|zone| json!({"type": "enter", "zone": zone}).to_string());
-    run_agent(&cluster, "cart", "", &lines.join("\n")).await.assert_success();
-    let query_next_run = async || {
+async fn confirms_no_retained_value_whose_successor_was_answered_and_lost_in_a_crash() {
+    let cluster = start_cluster_with_rarely_written_cart().await;
+    for (is_retained, expected_kinds) in [(false, &[][..]), (true, &["retained_unconfirmed"])] {
         let mut agent = RunningAgent::start(&cluster, "cart", "");
-        wait_for_reasons(&cluster, &[]).await;
+        agent.save_event(json!({"type": "speed_limit", "retained": true, "urgent": true})).await;
+        agent.send_request(json!({"type": "speed_limit", "retained": is_retained})).await;
+        agent.kill().await;
+        run_agent(&cluster, "cart", "", "").await.assert_success();
         let time = Timestamp::now();
-        wait_for_reasons(&cluster, &[]).await;
-        let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time} --zone dock-7")).await;
-        agent.send_request(json!({"type": "collision"})).await;
-        agent.finish().await;
-        answer
-    };
-    assert_eq!(query_next_run().await["elsewhere"], json!(["cart"]));
-
-    let mut agent = start_stdio_agent(&cluster).await;
-    pause_agent(&agent).await;
-    agent.stdin.as_mut().unwrap().write_all(format!("{}\n", lines[0]).as_bytes()).await.unwrap();
-    agent.kill().await.unwrap();
-    let answer = query_next_run().await;
-    assert_eq!((&answer["covered"], &answer["selected"]), (&json!(["cart"]), &json!(["cart"])));
-
-    run_agent(&cluster, "cart", "", &format!("{}\n{}", lines[1], json!({"type": "tick"}))).await.assert_success();
-    let answer = run_query(&cluster, &select_since(start)).await;
-    let zones = Vec::from_iter(list_events(&answer).iter().map(|event| event["zone"].as_str().unwrap_or_default()));
-    assert_eq!(zones, ["dock-7", "aisle-1", "aisle-1", "", "aisle-1", "aisle-1"]);
+        run_agent(&cluster, "cart", "", "").await.assert_success();
+        let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time}")).await;
+        assert_eq!(list_field(&answer["findings"], "kind"), expected_kinds);
+    }
 }
 
 #[tokio::test]
 async fn names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash() {
-    let cluster = start_cluster_with_cart().await;
-    let directory = RobotDirectory::new(&Platform::system(), &cluster.get_path("cart"));
-    let mut config = directory.read_config().unwrap();
-    // Only a flush writes the spool before the agent is killed.
-    let options = &mut config.options;
-    (options.seal_interval_ms, options.heartbeat_interval_ms, options.tail_interval_ms) = (60_000, 60_000, 0);
-    directory.write_config(&config).unwrap();
+    let cluster = start_cluster_with_rarely_written_cart().await;
     for (mut request, is_late) in [
         (json!({"type": "obstacle"}), true),
         (json!({"command": "report_dropped_events", "event_count": 1}), true),

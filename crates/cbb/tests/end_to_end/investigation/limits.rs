@@ -351,8 +351,6 @@ async fn covers_a_robot_that_restarted_elsewhere_without_exporting_its_entries()
     let mut agent = RunningAgent::start(&cluster, "tug", "");
     agent.save_event(events[0].clone()).await;
     agent.kill().await;
-    // A power cut invalidates this file. Unlike a crash of the process, it leaves the zone in force.
-    std::fs::remove_file(cluster.get_path("tug/clock.toml")).unwrap();
     record_with(&cluster, "tug", "", &events).await;
     record_event(&cluster, "door", json!({"type": "open", "zone": "dock"})).await;
 

@@ -1,8 +1,8 @@
 //! An enrolled robot on an in-memory disk.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cbb_client::{Enrollment, Event, OfflineRobot, Receipt, Robot, RobotOptions};
@@ -22,6 +22,7 @@ pub struct RobotClock {
     true_clock: TokioClock,
     pub lag_ns: AtomicU64,
     pub wall_error_ns: AtomicI64,
+    pub clock_id: OnceLock<String>,
 }
 
 impl Clock for RobotClock {
@@ -32,6 +33,10 @@ impl Clock for RobotClock {
     fn get_wall_time(&self) -> i64 {
         self.true_clock.get_wall_time() - self.lag_ns.load(Ordering::Relaxed) as i64
             + self.wall_error_ns.load(Ordering::Relaxed)
+    }
+
+    fn read_monotonic_clock_id(&self) -> Option<String> {
+        self.clock_id.get().cloned()
     }
 }
 
@@ -87,7 +92,12 @@ impl TestRobot {
 
     pub fn enroll_with(cluster: &FakeCluster, seed: u64, options: RobotOptions) -> Self {
         let disk = MemoryFileSystem::default();
-        let clock = Arc::new(RobotClock { true_clock: cluster.clock, lag_ns: 0.into(), wall_error_ns: 0.into() });
+        let clock = Arc::new(RobotClock {
+            true_clock: cluster.clock,
+            lag_ns: 0.into(),
+            wall_error_ns: 0.into(),
+            clock_id: OnceLock::new(),
+        });
         let mut platform = Platform::system().with_seed(seed);
         (platform.file_system, platform.clock) = (Arc::new(disk.clone()), clock.clone());
         (platform.network, platform.executor) = (Arc::new(cluster.network.clone()), Arc::new(InlineExecutor));

@@ -7,5 +7,6 @@ mod fixture;
 mod lanes;
 mod pacing;
 mod power_loss;
+mod restart;
 mod spool;
 mod throttling;

@@ -1,6 +1,6 @@
 """A robot is `elsewhere` only if its record shows it outside the zone.
 
-Trigger: a robot in aisle-1 names dock-7 while its agent is stalled, and loses power. It later records a
+Trigger: a robot in aisle-1 names dock-7 while its agent is stalled, and the agent is killed. It later records a
 collision. With --control, the agent records the line first.
 Expected: `--zone dock-7` lists the collision.
 """
@@ -25,7 +25,6 @@ def check():
             time.sleep(0.5)
             agent.send_event({"type": "tick", "zone": "dock-7"})
         agent.kill_process()
-        (agent.directory / "clock.toml").unlink()  # A new boot of the operating system invalidates this file.
         agent.start_process()
         time.sleep(4)
         collision = agent.record_event("collision")

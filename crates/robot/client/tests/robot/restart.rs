@@ -1,0 +1,56 @@
+//! The zone across a restart of the process within one boot of the operating system.
+
+use std::time::Duration;
+
+use cbb_client::{Event, Robot};
+use tokio::time::sleep;
+
+use crate::fake_cluster::FakeCluster;
+use crate::fixture::*;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+
+fn record_zone(robot: &Robot, zone: &str, age: Duration) {
+    robot.record(&Event { zone: Some(zone), age, ..create_event(b"") }).unwrap();
+}
+
+async fn start_in_aisle() -> (TestRobot, Robot) {
+    let machine = TestRobot::enroll(&FakeCluster::start().await, 1);
+    machine.clock.clock_id.set("first".into()).unwrap();
+    let robot = machine.start_paused();
+    sleep(3 * INTERVAL).await;
+    record_zone(&robot, "aisle", Duration::ZERO);
+    robot.flush().await.unwrap();
+    (machine, robot)
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_the_zone_of_an_event_that_a_crash_lost() {
+    for lost_zone in [None, Some("dock"), Some(""), Some(&"\u{1}".repeat(255))] {
+        let (machine, robot) = start_in_aisle().await;
+        let durable_sequence = robot.get_status().last_sequence;
+        lost_zone.inspect(|zone| record_zone(&robot, zone, Duration::ZERO));
+        robot.store_pending_state().await;
+        robot.abort();
+
+        let robot = machine.start_paused();
+        let status = robot.get_status();
+        assert_eq!((status.last_sequence, &*status.zone), (durable_sequence + 1, lost_zone.unwrap_or("aisle")));
+        record_zone(&robot, "yard", Duration::ZERO);
+        robot.flush().await.unwrap();
+        robot.abort();
+        assert_eq!(machine.open().get_head().zone, "yard");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_no_zone_of_an_event_from_before_a_fast_restart() {
+    for (age, expected_zone) in [(2 * INTERVAL, ""), (INTERVAL / 2, "dock")] {
+        let (machine, robot) = start_in_aisle().await;
+        robot.shutdown(Duration::ZERO).await.unwrap();
+        sleep(INTERVAL).await;
+        let robot = machine.start_paused();
+        record_zone(&robot, "dock", age);
+        assert_eq!(robot.get_status().zone, expected_zone);
+    }
+}
