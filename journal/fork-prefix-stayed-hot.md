@@ -1,12 +1,17 @@
-# A replica served the expired prefix of a fork
+# A replica served the expired entries of a fork
 
 **Found by** the deterministic simulation with a shared archive.
 
-**Cause.** A fork's common prefix belongs to the branch that a node has received first. If the primary archived it with the other branch,
-no extent of the replica's own branch covered it. It stayed hot for ever, and retention never reached it.
+**Cause.** A record's branch depends on the order of arrival, and an extent makes the blocks of only one branch obsolete. What a replica had on
+another branch than the primary stayed hot for ever, and retention never reached it.
 
-**Fix.** After an import, a replica compares such a prefix with the other branch's extents, and rewrites its files without it. If a tombstone
-hides the hash, each record must be as old as the tombstone, and each retained one must match by hash. Letting the replica archive its prefix was
-rejected on paper: the primary would not index that duplicate, and would delete its object under the replica.
+**Fix.** After an import, a replica compares such blocks with the other branches' extents by hash, and rewrites its files without them. A first
+version handled only the common prefix, and four of seven seeds still failed: with holes, one local branch mixes both histories. If a tombstone hides the
+hash, an extent must continue the hot run, each record must be as old as the tombstone, and each retained one must match by hash. Other blocks that
+expire before the replica has compared them stay. Letting the replica archive its blocks was rejected on paper: the primary would not index that
+duplicate, and would delete its object under the replica.
 
-**Test.** `replica_that_received_the_other_branch_first_releases_the_common_prefix`.
+**Cost.** One read of the archive for each such block.
+
+**Tests.** `replica_that_received_the_other_branch_first_releases_the_common_prefix`, `replica_that_received_a_fork_in_any_order_keeps_no_hot_block`,
+and the simulation's comparison of routes, which now includes forked robots after retention.

@@ -12,6 +12,7 @@ in windows that begin after the deleted entries were received.
 | Read it from the next `cbb.boot` | That has only the last sealed sequence, which is the same after a crash that lost buffered events |
 | Rebuild the entry from the tombstone | Its hash needs the predecessor's hash and the robot's seal, and both are deleted |
 | Cover the window if the tombstone's types have `cbb.shutdown` | That shows nothing if it spans several boots. It is also unsigned, so a recorder could omit the end of any boot from a bundle that verifies as covered |
+| Prove it from the log's last leaf | The leaf and its seal show when the entries ended, but neither has the last entry's type |
 | End the span at the tombstone's receipt, and call the rest `unclean_restart` | It blames a robot that shut down cleanly |
 
 The evidence is gone, and retention is why, so the answer stays incomplete with that reason. No window is falsely covered.

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::StoreError;
 use crate::block::Block;
 use crate::catalog::Manifest;
-use crate::cold::{ForkPrefix, list_fork_prefixes};
+use crate::cold::{HotCopy, list_hot_copies};
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
 use crate::index::{Entry, Node, Page, Search};
@@ -91,52 +91,54 @@ fn list_garbage_files(reader: &Reader, min_percent: u64) -> Vec<(u64, FileId)> {
 pub(crate) async fn collect_garbage(reader: Reader) -> Result<(), StoreError> {
     reread_damage(&reader).await;
     for (_, id) in list_garbage_files(&reader, 0) {
-        rewrite_file(&reader, id, None).await?;
+        rewrite_file(&reader, id, &[]).await?;
     }
-    release_fork_prefixes(&reader).await;
+    release_hot_copies(&reader).await;
     Ok(())
 }
 
-/// Removes the blocks of each [`ForkPrefix`] that is archived. Returns false if that must be repeated.
-async fn release_fork_prefixes(reader: &Reader) -> bool {
-    let mut is_complete = true;
-    for prefix in list_fork_prefixes(&reader.tables.streams.get_catalog().manifest) {
+/// Removes each [`HotCopy`]. Returns false if that must be repeated.
+async fn release_hot_copies(reader: &Reader) -> bool {
+    let (catalog, mut is_complete) = (reader.tables.streams.get_catalog(), true);
+    for (&stream, ranges) in &catalog.manifest.streams {
+        if ranges.get_layers().iter().all(|(layer, _)| layer.branch == 0) {
+            continue;
+        }
         let release = async {
-            let blocks = prefix.list_archived_blocks(reader).await?;
-            for id in BTreeSet::from_iter(blocks.iter().filter_map(Entry::get_owner)) {
-                rewrite_file(reader, id, Some((prefix, &blocks))).await?;
+            let copies = list_hot_copies(reader, stream, ranges).await?;
+            for id in BTreeSet::from_iter(copies.iter().filter_map(|copy| copy.block.get_owner())) {
+                rewrite_file(reader, id, &copies).await?;
             }
             // A concurrent rewrite can have moved a block.
-            Ok::<_, StoreError>(blocks.is_empty())
+            Ok::<_, StoreError>(copies.is_empty())
         };
-        let result = release.await.inspect_err(|error| tracing::warn!(%error, "cannot release the prefix of a fork"));
+        let result =
+            release.await.inspect_err(|error| tracing::warn!(%error, "cannot release the hot blocks of a fork"));
         is_complete &= result.unwrap_or(false);
     }
     is_complete
 }
 
-/// Releases the prefixes of forks after each import. It reads the archive, so it must not delay the collection of garbage.
+/// Releases the hot copies of forks after each import. It reads the archive, so it must not delay the collection of garbage.
 async fn follow_imports(reader: Reader) {
     let (mut released_position, mut delay) = (None, MAINTENANCE_INTERVAL);
     while reader.disk.check_failure().is_ok() {
         tokio::time::sleep(delay).await;
         let position = reader.tables.streams.get_catalog().manifest.import_position.clone();
-        match position == released_position || release_fork_prefixes(&reader).await {
+        match position == released_position || release_hot_copies(&reader).await {
             true => (released_position, delay) = (position, MAINTENANCE_INTERVAL),
             false => delay = (2 * delay).min(MAX_RETRY_DELAY),
         }
     }
 }
 
-/// Copies the blocks of `id` that are still needed to a new file, and removes `id`. It omits the blocks of `prefix`.
-async fn rewrite_file(reader: &Reader, id: FileId, prefix: Option<(ForkPrefix, &[Entry])>) -> Result<(), StoreError> {
+/// Copies the blocks of `id` that are still needed to a new file, and removes `id`. It omits `copies`, which are of one stream.
+async fn rewrite_file(reader: &Reader, id: FileId, copies: &[HotCopy]) -> Result<(), StoreError> {
+    let copies = Vec::from_iter(copies.iter().filter(|copy| copy.block.get_owner() == Some(id)));
     let is_needed = |manifest: &Manifest, entry: &Entry| {
-        let is_released = |(prefix, blocks): (ForkPrefix, &[Entry])| {
-            entry.summary.stream == prefix.stream
-                && blocks.iter().any(|block| block.location == entry.location)
-                && prefix.is_block_archived(manifest, entry)
-        };
-        manifest.is_needed(entry) && !prefix.is_some_and(is_released)
+        let is_same_block =
+            |block: &Entry| (block.summary.stream, block.location) == (entry.summary.stream, entry.location);
+        manifest.is_needed(entry) && !copies.iter().any(|copy| is_same_block(&copy.block) && copy.is_archived(manifest))
     };
     let _rewrite_lock = reader.tables.rewrite_lock.lock().await;
     let catalog = reader.tables.streams.get_catalog();
@@ -199,8 +201,8 @@ async fn rewrite_file(reader: &Reader, id: FileId, prefix: Option<(ForkPrefix, &
                     update.catalog.add_table(table.index, table.data_bytes, &table.entries);
                     update.changed_streams = table.entries.iter().map(|entry| entry.summary.stream).collect();
                 }
-                if let Some((prefix, _)) = prefix {
-                    update.recompute_streams([prefix.stream].into(), Vec::new()).await?;
+                if let Some(copy) = copies.first() {
+                    update.recompute_streams([copy.block.summary.stream].into(), Vec::new()).await?;
                 }
                 update.merge_indexes().await?;
                 return update.commit().await;
@@ -272,7 +274,7 @@ pub(crate) async fn run_garbage_collector(reader: Reader) {
             let deadline = previous_deadlines.get(&id).copied().unwrap_or_else(|| Instant::now() + REWRITE_DELAY);
             deadlines.insert(id, deadline);
             if (needed_bytes == 0 || is_space_low || Instant::now() >= deadline)
-                && let Err(error) = rewrite_file(&reader, id, None).await
+                && let Err(error) = rewrite_file(&reader, id, &[]).await
             {
                 tracing::warn!(%error, "cannot collect garbage");
                 break;

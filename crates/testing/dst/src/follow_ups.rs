@@ -118,8 +118,6 @@ impl Investigator {
             }
         }
         let mut truth = self.truth.lock();
-        // A replica can keep the expired entries from before a fork.
-        robots.extend(truth.restored_robots.iter().copied().map(format_robot_name));
         truth.count("route-dependent robots", robots.len());
         truth.route_dependent_robots = robots;
         Ok(())

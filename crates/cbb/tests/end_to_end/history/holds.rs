@@ -57,3 +57,30 @@ async fn retained_value_stays_unconfirmed_after_the_overflow_has_expired() {
     let findings = answer["findings"].as_array().unwrap().iter().filter(|it| it["kind"] == "retained_unconfirmed");
     assert_eq!(Vec::from_iter(findings.map(|finding| &finding["robot"])), ["dropping"], "{}", answer["findings"]);
 }
+
+#[tokio::test]
+async fn zone_hold_keeps_what_a_forked_robot_elsewhere_cites() {
+    let robots = ["cart", "planner"];
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &robots).await;
+    let order = record_with(&cluster, "planner", "", &[json!({"type": "order", "zone": "dock"})]).await.remove(0);
+    for robot in robots.into_iter().cycle().take(6) {
+        record_with(&cluster, robot, "", &[json!({"type": "park", "zone": "yard"})]).await;
+    }
+    crate::investigation::wait_for_event_age(&cluster, "--include-system", 6).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "", &[json!({"type": "follow", "zone": "yard", "citations": [order["token"]]})])
+        .await;
+    let window = close_window(&cluster, start, &robots).await;
+    super::formats::copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
+    for directory in ["cart", "image"] {
+        record_with(&cluster, directory, "", &[json!({"type": directory, "zone": "yard"})]).await;
+    }
+    assert_eq!(run_query(&cluster, &format!("{window} --zone dock")).await["elsewhere"], json!(robots));
+    wait_until("the fork is a finding", async || (list_finding_kinds(&cluster).await == ["fork"]).then_some(())).await;
+    cluster.run(&format!("hold create claim {window} --zone dock")).await.assert_success();
+
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    let answer = run_query(&cluster, &format!("{window} --type follow")).await;
+    assert_eq!(list_types(&answer["events"]), ["order*", "follow"]);
+}

@@ -120,6 +120,27 @@ async fn replica_that_received_the_other_branch_first_releases_the_common_prefix
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn replica_that_received_a_fork_in_any_order_keeps_no_hot_block() {
+    let chain = TestChain::generate(0, 100);
+    let mut records = [&chain.build_records(10)[..9], &chain.fork_at(20).build_records(10)[2..]].concat();
+    records.sort_by_key(|record| record.get_summary().range);
+    // The record count is prime, so each step gives a permutation.
+    for step in 1..records.len() {
+        let objects = Arc::new(InMemory::new());
+        let [(primary_store, primary), (store, archive)] =
+            [open_empty_node(&objects, 0).await, open_empty_node(&objects, 1).await];
+        for index in 0..records.len() {
+            store.insert(vec![records[index * step % records.len()].clone()], Priority::Live).await.unwrap();
+        }
+        archive_records(&primary_store, &primary, records.clone()).await;
+        archive.release_copies().await.unwrap();
+        assert_eq!(store.list_hot_ranges(&chain.stream, Timestamp::MAX).await.unwrap(), [], "step={step}");
+        assert_eq!(read_stream(&store, &chain.stream).await.unwrap().len(), records.len(), "step={step}");
+        assert_eq!(archive.scrub(|_| ()).await.unwrap().damage, [], "step={step}");
+    }
+}
+
 /// Runs passes on changing primaries, each of which has missed some records of two branches.
 async fn run_random_passes(seed: u64) {
     let mut counter = seed << 32;

@@ -7,7 +7,7 @@ use cbb_archive::RetentionPlan;
 use cbb_causality::{ClockPolicy, Window};
 use cbb_control_state::{ControlState, HoldSelection, Robot};
 use cbb_evidence::{Answer, Circle, CitationStatus, EventCitation, Reason, Selection};
-use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet};
+use cbb_format::{ChainId, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
 use cbb_query::{QueryError, QueryResult};
 
@@ -151,12 +151,19 @@ pub(super) async fn protect_hold(
     let window =
         Window { from: hold.from.saturating_sub(WINDOW_MARGIN_NS), to: hold.to.saturating_add(WINDOW_MARGIN_NS) };
     let site = state.sites.get(hold.site).ok_or("its site is unknown")?;
-    for robot in robots {
+    for robot in &robots {
         let policy = ClockPolicy::new(site.clock_error_bound_ns, robot.enrolled_at);
         plan.held_windows.entry(robot.id).or_default().push((window, policy));
     }
     let mut has_loss = has_bystander_loss(node, state, hold).await?;
     let mut slices = SlicedQuery::new(node, selection);
+    if !hold.zones.is_empty() || hold.near.is_some() {
+        // An area selects a forked robot once retention has deleted the entries that link its branches to the window.
+        let forked = robots
+            .iter()
+            .filter(|robot| state.findings.iter_robot(robot.id).any(|it| it.finding.kind == FindingKind::Fork));
+        slices.selected_robots.extend(forked.map(|robot| robot.name.clone()));
+    }
     while let Some(result) = slices.run_next_confirmed().await? {
         let state = state.clone();
         let inspect = move || (list_held_entries(result.get_answer()), has_lost_entries(result.get_answer(), &state));

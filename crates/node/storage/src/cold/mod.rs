@@ -8,9 +8,9 @@
 mod assignment;
 mod chunks;
 mod digests;
+mod hot_copies;
 mod import;
 mod object;
-mod prefixes;
 mod read;
 mod tier;
 
@@ -18,9 +18,9 @@ use std::sync::Weak;
 
 use cbb_format::{RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Timestamp};
 pub use chunks::Chunks;
+pub(crate) use hot_copies::{HotCopy, list_hot_copies};
 pub use import::ImportBatch;
 pub use object::{ColdBlock, Extent, ExtentId, ObjectBuilder};
-pub(crate) use prefixes::{ForkPrefix, list_fork_prefixes};
 pub(crate) use read::ColdReader;
 pub use tier::{ColdError, ColdTier, ImportCheckpoint, ObjectName};
 
