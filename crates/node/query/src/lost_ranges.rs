@@ -1,7 +1,6 @@
 //! The ranges that `recorder_loss` findings name. A finding is permanent, although its entries can return.
 
 use cbb_control_state::ControlState;
-use cbb_evidence::{DefectRecord, Reason};
 use cbb_format::{ChainId, FindingKind, RobotId, SequenceRange, SequenceSet, Timestamp};
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 use serde::{Deserialize, Serialize};
@@ -9,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// The entries of one finding.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LostRange {
-    pub(crate) chain: ChainId,
+    chain: ChainId,
     sequences: SequenceRange,
     /// The greatest age of a loss that they are known to declare, or 0.
     pub(crate) max_declared_age_ns: u64,
@@ -43,17 +42,6 @@ impl LostRange {
                 Ok(hole.first <= index.find_last_declaring_sequence(last_sequence, self.max_declared_age_ns, to)?)
             }
             None => Ok(false),
-        }
-    }
-}
-
-/// Removes the `held` sequences of `chain` from the `recorder_loss` defects, which would hide an `expired` one.
-pub(crate) fn remove_returned_entries(defects: &mut Vec<DefectRecord>, chain: ChainId, held: &SequenceSet) {
-    let is_loss = |defect: &mut DefectRecord| (defect.chain, defect.reason) == (chain, Reason::RecorderLoss);
-    for defect in Vec::from_iter(defects.extract_if(.., is_loss)) {
-        let lost = SequenceSet::from_iter([SequenceRange::new(defect.first_sequence, defect.last_sequence)]);
-        for &SequenceRange { first, last } in lost.subtract(held).get_ranges() {
-            defects.push(DefectRecord { first_sequence: first, last_sequence: last, ..defect });
         }
     }
 }

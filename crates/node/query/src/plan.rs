@@ -8,7 +8,6 @@ use cbb_evidence::{DefectRecord, FindingRecord, Reason, RobotEvidence, SkippedEn
 use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary};
 
 use crate::context_budget::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
-use crate::lost_ranges::{iter_lost_ranges, remove_returned_entries};
 use crate::presence_proof::PresenceProof;
 use crate::reconcile::Portion;
 use crate::views::StreamViews;
@@ -50,8 +49,6 @@ pub(crate) struct Omissions {
     discontinuities: BTreeMap<ChainId, (u64, u64)>,
     /// The entries that the archive did not serve, and whether each range has retained ones.
     unreadable: Vec<(DefectRecord, bool)>,
-    /// What the replicas hold of each chain with a `recorder_loss` finding.
-    held: BTreeMap<ChainId, SequenceSet>,
 }
 
 impl Omissions {
@@ -59,7 +56,6 @@ impl Omissions {
         self.undated.is_empty()
             && self.last_retained.is_empty()
             && self.discontinuities.is_empty()
-            && self.held.is_empty()
             && !self.has_unreadable()
     }
 
@@ -91,9 +87,6 @@ impl Omissions {
 
     /// States the omissions in `evidence`, so that every answer and bundle has them.
     pub(crate) fn add_to_evidence(&self, evidence: &mut RobotEvidence) {
-        for (&chain, held) in &self.held {
-            remove_returned_entries(&mut evidence.record.defects, chain, held);
-        }
         evidence.record.defects.extend(&self.undated);
         evidence.record.defects.extend(self.unreadable.iter().map(|(defect, _)| defect));
         let mut add_finding = |kind, chain, first, last, detail| {
@@ -200,23 +193,6 @@ impl RobotPlan {
         plan
     }
 
-    /// Notes which of the robot's lost entries `streams` have again. In a fork, they may be of another branch.
-    pub(crate) fn with_returned_entries(
-        mut self,
-        state: &ControlState,
-        streams: &[(StreamKey, &mut StreamViews)],
-    ) -> Self {
-        for (StreamKey { robot, chain, .. }, views) in streams.iter().filter(|it| it.0.class == StreamClass::Sealed) {
-            let mut findings = state.findings.iter_robot(*robot).map(|record| &record.finding);
-            if iter_lost_ranges(state, *robot).any(|range| range.chain == *chain)
-                && !findings.any(|finding| (finding.kind, finding.chain) == (FindingKind::Fork, Some(*chain)))
-            {
-                self.omissions.held.insert(*chain, views.list_held_sequences());
-            }
-        }
-        self
-    }
-
     /// Adds the entries of a later plan for the same robot.
     pub(crate) fn extend(&mut self, later: Self) {
         self.portions.extend(later.portions);
@@ -224,7 +200,6 @@ impl RobotPlan {
         self.omissions.last_retained.extend(later.omissions.last_retained);
         self.omissions.discontinuities.extend(later.omissions.discontinuities);
         self.omissions.unreadable.extend(later.omissions.unreadable);
-        self.omissions.held.extend(later.omissions.held);
         self.is_available &= later.is_available;
         self.has_loss_declaration |= later.has_loss_declaration;
         self.lacks_loss_declaration |= later.lacks_loss_declaration;

@@ -129,15 +129,13 @@ impl Planner {
                 if presence.as_ref().is_some_and(|proof| !proof.iter_seals().all(is_registered)) {
                     needs.push((robot, Need::Window { accepts_seals: false }));
                 } else if presence.is_some() {
-                    let plan = RobotPlan { presence, ..RobotPlan::new(robot, is_quorum) };
-                    plans.push(plan.with_returned_entries(&self.shards.state, &streams));
+                    plans.push(RobotPlan { presence, ..RobotPlan::new(robot, is_quorum) });
                 } else if !streams.iter().all(|(_, views)| views.is_searched()) {
                     needs.push((robot, need));
                 } else if !streams.iter().all(|(_, views)| has_entries(views)) {
                     needs.push((robot, Need::Window { accepts_seals: false }));
                 } else {
-                    let plan = RobotPlan::from_views(robot, is_quorum, &streams, &replica_sets);
-                    plans.push(plan.with_returned_entries(&self.shards.state, &streams));
+                    plans.push(RobotPlan::from_views(robot, is_quorum, &streams, &replica_sets));
                 }
             }
             is_divided = false;

@@ -186,11 +186,6 @@ impl StreamViews {
         held.reduce(|left, right| left.intersect(&right))
     }
 
-    /// Returns the entries that any replica of the quorum holds.
-    pub(crate) fn list_held_sequences(&self) -> SequenceSet {
-        self.iter_lookups().flat_map(|lookup| &lookup.ranges).map(|range| range.sequences).collect()
-    }
-
     /// Whether one replica's verdict holds for all. One that lags can lack the entry that declares a loss.
     fn can_use_one_view(&self) -> bool {
         self.is_same_branch && !self.iter_searches().any(|search| search.has_loss)
