@@ -2,7 +2,7 @@
 //!
 //! The file is a cache: without it, a boot that never connects only gets wider time bounds.
 
-use cbb_format::system::Anchor;
+use cbb_format::system::{Anchor, ChainHead};
 use cbb_format::{ChainId, SealBody};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub(crate) struct ClockFile {
     last_boot: u32,
     /// A recent anchor of one of these boots.
     pub anchor: Option<Anchor>,
+    /// A durable entry. A chain that starts after the spool is wiped names it, and so is known to be later.
+    durable_head: Option<ChainHead>,
 }
 
 impl ClockFile {
@@ -29,20 +31,31 @@ impl ClockFile {
         directory.read_toml::<Self>(FILE_NAME).unwrap_or_default().filter(|stored| stored.clock_id == clock_id)
     }
 
+    /// Returns the stored entry, whichever clock its boot read.
+    pub fn read_durable_head(directory: &RobotDirectory) -> Option<ChainHead> {
+        directory.read_toml::<Self>(FILE_NAME).unwrap_or_default()?.durable_head
+    }
+
     /// Adds the boot of `head` to the `stored` boots, or replaces them if it does not follow them.
-    pub fn add_boot(directory: &RobotDirectory, clock_id: String, stored: Option<Self>, head: &SealBody) -> Self {
+    pub fn add_boot(
+        directory: &RobotDirectory,
+        clock_id: String,
+        stored: Option<Self>,
+        head: &SealBody,
+        durable_head: Option<ChainHead>,
+    ) -> Self {
         let stored = stored.filter(|it| (it.chain, Some(it.last_boot)) == (head.chain, head.boot.checked_sub(1)));
         let (first_boot, anchor) = stored.map_or((head.boot, None), |stored| (stored.first_boot, stored.anchor));
-        let file = Self { clock_id, chain: head.chain, first_boot, last_boot: head.boot, anchor };
+        let file = Self { clock_id, chain: head.chain, first_boot, last_boot: head.boot, anchor, durable_head };
         file.write(directory);
         file
     }
 
-    /// Takes `anchor` if the stored one is old, and returns a copy to write in that case.
-    pub fn refresh_anchor(&mut self, anchor: Anchor) -> Option<Self> {
+    /// Takes `anchor` and `durable_head` if the stored anchor is old, and returns a copy to write in that case.
+    pub fn refresh_anchor(&mut self, anchor: Anchor, durable_head: Option<ChainHead>) -> Option<Self> {
         let get_age_ns = |stored: Anchor| anchor.reply_monotonic_time.saturating_sub(stored.reply_monotonic_time);
         self.anchor.is_none_or(|stored| get_age_ns(stored) >= MAX_ANCHOR_AGE_NS).then(|| {
-            self.anchor = Some(anchor);
+            (self.anchor, self.durable_head) = (Some(anchor), durable_head);
             self.clone()
         })
     }

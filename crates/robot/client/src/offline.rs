@@ -71,6 +71,7 @@ impl OfflineRobot {
         let clock_id = platform.clock.read_monotonic_clock_id();
         let stored_clock = clock_id.as_ref().and_then(|clock_id| ClockFile::read(&directory, clock_id));
         let loss_file = LossFile::new(directory.clone(), clock_id.clone());
+        let predecessor = contents.head.map(|(_, head)| head).or_else(|| ClockFile::read_durable_head(&directory));
         let mut last_boot = None;
         let mut chain = if let Some((state, key)) = state.zip(signing_key) {
             let lost_state = loss_file.read_state(&state);
@@ -78,7 +79,6 @@ impl OfflineRobot {
             last_boot = Some(chain.get_head().boot - 1 - u32::from(state.has_unwritten_boot));
             chain
         } else {
-            let predecessor = contents.head.map(|(_, head)| head);
             tracing::warn!(
                 ?path,
                 ?predecessor,
@@ -92,7 +92,8 @@ impl OfflineRobot {
             };
             ChainWriter::start_chain(&platform, identity_key.clone(), genesis, limit_bytes)
         };
-        let clock_file = clock_id.map(|id| ClockFile::add_boot(&directory, id, stored_clock, chain.get_head()));
+        let clock_file =
+            clock_id.map(|id| ClockFile::add_boot(&directory, id, stored_clock, chain.get_head(), predecessor));
         clock_file.iter().for_each(|clock_file| chain.inherit_clock(clock_file));
         let mut robot = Self {
             clock_file,

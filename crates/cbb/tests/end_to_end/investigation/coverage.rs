@@ -176,6 +176,27 @@ async fn offline_start_of_a_replacement_leaves_earlier_windows_covered() {
     record_with(&cluster, "cart", "--offline", &[json!({"type": "collision"})]).await;
     remove_clock_file(&cluster, "cart");
     record_with(&cluster, "cart", "", &[]).await;
+    assert_covered_with_only_brake(&cluster, &selection).await;
+}
+
+#[tokio::test]
+async fn offline_start_on_a_wiped_spool_leaves_earlier_windows_covered() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let start = Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "brake"})).await;
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+    let wiped_at = Timestamp::now();
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "collision"})]).await;
+    remove_clock_file(&cluster, "cart");
+    record_with(&cluster, "cart", "", &[]).await;
+    let later = run_query(&cluster, &crate::robot_session::select_since(wiped_at)).await;
+    assert_eq!(list_types(&later["events"]), ["brake", "collision"]);
+    assert_covered_with_only_brake(&cluster, &selection).await;
+}
+
+async fn assert_covered_with_only_brake(cluster: &TestCluster, selection: &str) {
     cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
     for command in [format!("query {selection}"), format!("query {OFFLINE}"), format!("search {selection}")] {
         let answer = cluster.run(&format!("{command} --format json")).await.parse_json();

@@ -147,13 +147,13 @@ async fn counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it() {
         .await;
         agent.kill().await;
         cluster.run(&format!("robot salvage {robot}")).await.assert_success();
-        let restarted = if robot == "losing" { "losing-image" } else { robot };
-        record_with(&cluster, restarted, "", &vec![json!({"type": "drive"}); 5]).await;
-        assert_eq!(count_matches(&cluster, &format!("--robot {robot} --type impact")).await, [1; 2], "{robot}");
         let filter = format!("--robot {robot} --type impact");
         let expected = run_query(&cluster, &format!("{} {filter}", crate::robot_session::select_since(start))).await;
         assert_eq!(run_search(&cluster, &filter).await["events"][0]["earliest"], expected["events"][0]["earliest"]);
         assert_eq!(count_matches(&cluster, &format!("{earlier_window} {filter}")).await, [0; 2], "{robot}");
+        let restarted = if robot == "losing" { "losing-image" } else { robot };
+        record_with(&cluster, restarted, "", &vec![json!({"type": "drive"}); 5]).await;
+        assert_eq!(count_matches(&cluster, &format!("--robot {robot} --type impact")).await, [1; 2], "{robot}");
     }
 }
 

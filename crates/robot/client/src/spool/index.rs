@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cbb_format::system::ChainHead;
 use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, TimeInterval};
 use cbb_protocol::robot::Holdings;
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,8 @@ pub(crate) struct SpoolIndex {
     /// The files without an unsaved segment.
     saved_files: BTreeSet<FileName>,
     head_file: Option<FileName>,
+    /// The last durable entry with a seal.
+    pub durable_head: Option<ChainHead>,
     /// Files below this number have been considered for rebatching.
     next_rebatch_number: u64,
     rebatching_file: Option<FileName>,
@@ -122,7 +125,11 @@ impl SpoolIndex {
             let sequences = frame.descriptor.range.sequences;
             let (held, sealed_count) = self.chains.entry(frame.descriptor.chain).or_default();
             *sealed_count = (sequences.last + 1).max(*sealed_count);
-            self.head_file = self.head_file.max(Some(file));
+            if self.head_file <= Some(file) {
+                let SegmentDescriptor { chain, range, .. } = frame.descriptor;
+                self.head_file = Some(file);
+                self.durable_head = Some(ChainHead { chain, sequence: sequences.last, hash: range.last_hash });
+            }
             if !self.saved_ranges.covers(&frame.descriptor) {
                 held.insert(sequences);
                 self.unsaved_bytes += u64::from(frame.body_bytes);

@@ -512,7 +512,10 @@ impl LiveLane {
             recording.chain.record_anchor(anchor, recording.spool_bytes)
         });
         let is_recorded = result == Some(Ok(()));
-        let refresh_file = |anchor| self.shared.uplink.lock().clock_file.as_mut()?.refresh_anchor(anchor);
+        let refresh_file = |anchor| {
+            let uplink = &mut *self.shared.uplink.lock();
+            uplink.clock_file.as_mut()?.refresh_anchor(anchor, uplink.index.durable_head)
+        };
         if let Some(file) = anchor.and_then(refresh_file) {
             let directory = self.shared.directory.clone();
             drop(self.shared.platform.run_blocking(WorkClass::Disk, move || file.write(&directory)));

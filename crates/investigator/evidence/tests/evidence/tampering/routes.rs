@@ -52,6 +52,17 @@ fn known_issue_later_receipts_change_an_unanchored_interval() {
     assert_eq!(get_brake_interval(robot), expected, "the receipts decide");
 }
 
+#[test]
+#[should_panic(expected = "an event of second 40 is listed")]
+fn known_issue_boot_whose_anchors_expired_is_listed_in_earlier_windows() {
+    let mut robot = create_robot("cart", |_| ());
+    robot.segments.clear();
+    robot.record(at(40_000), Input::new("brake"));
+    robot.boot(at(50_000));
+    robot.anchor(at(50_100));
+    assert_eq!(evaluate_all(&[robot], select(10_000, 14_000)).len(), 0, "an event of second 40 is listed");
+}
+
 /// Has events at 11.5 s and 12 s, and an anchor at 20 s. The entries before and between those are missing.
 fn record_missing_anchor(name: &str) -> Robot {
     let mut robot = Robot::start(name);
