@@ -16,7 +16,7 @@ before a window. Seals date only a boot without an anchor entry. Receipts and se
 its whole history. Taking every receipt from the log makes queries and searches depend on it, and entries that are not logged yet would still differ.
 
 **Cost.** Behind a slow anchor, `latest` is later than before, by less than that round trip. An index lookup visits the summaries of 5 s more. Neither
-was measured.
+was measured. In one seed, events whose earlier anchor had expired were 2.9 s wide, because the next was slow.
 
 **What remains.** A boot without a stored anchor has only its receipts, and a bundle must state the last of each leaf. The next boot's start could
 replace them, but a robot can be off for weeks. Retention also makes such boots, when it deletes the last anchor of one that has ended. Its last seal

@@ -1045,6 +1045,19 @@ def link_entries(robot: Robot, version: int) -> None:
         robot.entries.setdefault(entry.get_id(), entry)
 
     parts = [part for part in parts if part[1]]
+    build_branches(robot, parts, version)
+    starts = [b.entries[0] for b in robot.branches if b.entry_class == SEALED and b.ancestors]
+    if starts and version > 2:
+        forks = {(entry.chain, entry.sequence) for entry in starts}
+        split_parts = []
+        for entry_class, entries in parts:
+            rows = [i for i, e in enumerate(entries) if i == 0 or (e.chain, e.sequence) in forks]
+            split_parts += [(entry_class, entries[i:j]) for i, j in pairwise([*rows, len(entries)])]
+        build_branches(robot, split_parts, version)
+
+
+def build_branches(robot: Robot, parts: list[tuple[int, list[Entry]]], version: int) -> None:
+    robot.branches = []
     parts.sort(key=lambda part: (part[0], part[1][0].sequence, part[1][0].hash))
     branch_by_entry: dict[Entry, Branch] = {}
     for entry_class, entries in parts:

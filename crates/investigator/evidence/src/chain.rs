@@ -1,5 +1,7 @@
 //! Links the segments of a robot into branches, dropping duplicates and keeping conflicts.
 
+use std::collections::BTreeSet;
+
 use cbb_causality::{ChainEntry, EntryKind, Timeline};
 use cbb_format::system::SystemEvent;
 use cbb_format::{ChainId, Hash, Header, SequenceRange, SequenceSet, StreamClass};
@@ -106,13 +108,33 @@ pub(crate) fn find_entry(
 ///
 /// The result does not depend on the order of `segments`.
 pub(crate) fn link_segments(segments: &[LoadedSegment], version: BundleVersion) -> Option<Vec<Branch>> {
+    let branches = link_parts(segments, version, &BTreeSet::new())?;
+    // A segment that crosses a fork would make its branch the trunk, and routes have different segments.
+    let forks = branches.iter().filter(|it| it.class == StreamClass::Sealed && it.parent.is_some());
+    let forks = BTreeSet::from_iter(forks.map(|branch| (branch.chain, branch.entries[0].sequence)));
+    if forks.is_empty() || version < BundleVersion::V3 { Some(branches) } else { link_parts(segments, version, &forks) }
+}
+
+/// Like [`link_segments`], and starts a new part of a segment at each chain and sequence of `splits`.
+fn link_parts(
+    segments: &[LoadedSegment],
+    version: BundleVersion,
+    splits: &BTreeSet<(ChainId, u64)>,
+) -> Option<Vec<Branch>> {
     let mut parts = SpillVec::with_capacity(segments.len());
     for (index, loaded) in segments.iter().enumerate() {
         let sealed_count = loaded.get_sealed_count();
         let classes =
             [(loaded.class, 0..sealed_count), (StreamClass::Unsealed, sealed_count..loaded.decoded.get_entry_count())];
-        parts
-            .extend(classes.into_iter().filter(|(_, rows)| !rows.is_empty()).map(|(class, rows)| (class, index, rows)));
+        let (chain, first) = (loaded.segment.chain, loaded.segment.sequences.first);
+        for (class, mut rows) in classes.into_iter().filter(|(_, rows)| !rows.is_empty()) {
+            for (_, sequence) in splits.range((chain, first + rows.start as u64 + 1)..(chain, first + rows.end as u64))
+            {
+                let row = (sequence - first) as usize;
+                parts.push((class, index, std::mem::replace(&mut rows.start, row)..row));
+            }
+            parts.push((class, index, rows));
+        }
     }
     // The best class comes first, so that an entry that is held twice gets that class.
     parts.sort_by_key(|(class, index, rows)| {

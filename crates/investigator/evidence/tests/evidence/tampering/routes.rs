@@ -164,6 +164,34 @@ fn loss_reaches_before_its_chain_as_far_as_its_age() {
     assert_eq!(starts, [("long-loss", Reason::Overflow, 12)]);
 }
 
+/// Forks after 1 s. One branch shuts down at 2 s, and the other loses its events until 20 s.
+/// The segment of the branch at `crossing_index` also has the last common entry.
+fn evaluate_crossed_fork(crossing_index: usize) -> Answer {
+    let mut robot = Robot::start("cart");
+    robot.anchor(at(100));
+    robot.record(at(1000), Input::new("tick"));
+    let overflow = SystemEvent::Overflow { refused_count: 1, first_monotonic_time: 0, last_monotonic_time: 0 };
+    let mut segments = Vec::new();
+    for (index, (time, event)) in [(2000, SystemEvent::Shutdown), (20_000, overflow)].into_iter().enumerate() {
+        let mut branch = robot.clone();
+        if index != crossing_index {
+            branch.seal();
+        }
+        branch.record_system(at(time), &event);
+        branch.seal();
+        segments.extend(branch.segments.split_off(robot.segments.len()));
+    }
+    robot.segments.extend(segments);
+    evaluate_all(&[robot], select(10_000, 14_000))
+}
+
+#[test]
+fn segment_boundaries_change_no_span_of_a_fork() {
+    let [first, second] = [0, 1].map(evaluate_crossed_fork);
+    assert!(first.get_summary().incomplete.iter().any(|span| span.reason == Reason::Fork));
+    assert_eq!(first.get_summary().incomplete, second.get_summary().incomplete);
+}
+
 impl Suite {
     pub(super) fn add_route_cases(&mut self) {
         let robots = [
@@ -176,6 +204,8 @@ impl Suite {
             ("anchor-sources", "Receipts and seals that are tighter than the anchors", anchor_sources),
             ("expired-forks", "Forked chains whose beginning has expired", evaluate_expired_forks()),
             ("new-chain-losses", "Losses that began before their chain", evaluate_losses_of_new_chains()),
+            ("crossed-fork-0", "A fork that a segment of one branch crosses", evaluate_crossed_fork(0)),
+            ("crossed-fork-1", "The same fork, crossed by the other branch", evaluate_crossed_fork(1)),
             ("late-vehicles", "Vehicles in and after the window", evaluate_late_vehicles()),
         ] {
             self.accept(name, description, 0, export_answer(&answer, Redaction::default(), &LogProofs::default()));
