@@ -11,4 +11,7 @@ a replica's estimate ranked a salvaged match anywhere before its receipt, so it 
 **Fix.** A salvaged or revoked entry is loaded with the entries that link it to its sealed predecessor, which brings that one's anchors. Salvaged
 matches count towards no limit until they are evaluated.
 
+**A regression of that fix,** found by an independent test of answers, by a model: the salvaged matches then filled the limit when the other
+candidates lay just outside the range, so the search asked for no more, and skipped its first matches. That decision now ignores salvaged matches.
+
 **Tests.** `counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it` and `salvaged_matches_displace_no_other_and_are_never_dropped`.

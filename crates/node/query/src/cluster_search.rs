@@ -111,8 +111,10 @@ impl Session {
             let order = answer.sort_events(matches.iter().map(|(event, _)| event.id()));
             let ranks = BTreeMap::from_iter(order.into_iter().zip(0..));
             matches.sort_by_key(|(event, _)| ranks[&event.id()]);
+            // Every salvaged match is a candidate, so one does not show that no better match was left out.
+            let ranked_count = matches.iter().filter(|(event, _)| !event.is_unsealed()).count();
             if has_more_candidates
-                && matches!(search.output, SearchOutput::Events { limit, .. } if matches.len() <= limit)
+                && matches!(search.output, SearchOutput::Events { limit, .. } if ranked_count <= limit)
             {
                 return Ok(None);
             }

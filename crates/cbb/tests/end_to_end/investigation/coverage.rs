@@ -202,5 +202,5 @@ async fn assert_covered_with_only_brake(cluster: &TestCluster, selection: &str) 
         let answer = cluster.run(&format!("{command} --format json")).await.parse_json();
         assert_eq!(list_types(&answer["events"]), ["brake"], "{command}");
     }
-    assert_eq!(run_query(&cluster, &selection).await["covered"], json!(["cart"]));
+    assert_eq!(run_query(cluster, selection).await["covered"], json!(["cart"]));
 }

@@ -122,7 +122,7 @@ async fn counts_an_event_once_although_its_bounds_include_a_move() {
 
 #[tokio::test]
 async fn counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it() {
-    let cluster = start_with_robots("", &["keeping", "losing"]).await;
+    let cluster = start_with_robots("", &["cart", "keeping", "losing"]).await;
     let start = Timestamp::now();
     let earlier_window = close_window(&cluster, start, &["keeping", "losing"]).await;
     for robot in ["keeping", "losing"] {
@@ -139,6 +139,9 @@ async fn counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it() {
         agent.send_request(json!({"command": "flush"})).await;
         std::fs::write(directory.join("robot.toml"), original_settings).unwrap();
         crate::robot_faults::copy_directory(&directory, &image);
+        for _ in 0..2 {
+            agent.send_request(json!({"type": "brake"})).await;
+        }
         let impact = agent.send_request(json!({"type": "impact"})).await;
         wait_until("the tail is written", async || {
             let spool = cbb_client::SalvagedSpool::open(&cbb_platform::Platform::system(), &directory).ok()?;
@@ -155,6 +158,17 @@ async fn counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it() {
         record_with(&cluster, restarted, "", &vec![json!({"type": "drive"}); 5]).await;
         assert_eq!(count_matches(&cluster, &format!("--robot {robot} --type impact")).await, [1; 2], "{robot}");
     }
+
+    // The replicas' estimates make the burst the best candidates of a range that ends just before it.
+    for event_count in [1, 20] {
+        record_with(&cluster, "cart", "", &vec![json!({"type": "brake"}); event_count]).await;
+    }
+    let events = &run_search(&cluster, "--robot cart --type brake").await["events"];
+    let burst_start: Timestamp = events[1]["earliest"].as_str().unwrap().parse().unwrap();
+    let end = burst_start - jiff::SignedDuration::from_micros(1);
+    let search = format!("--site plant --from {start} --to {end} --type brake --newest-first --limit");
+    let expected = run_search(&cluster, &format!("{search} 100")).await;
+    assert_eq!(run_search(&cluster, &format!("{search} 1")).await["events"][0]["hash"], expected["events"][0]["hash"]);
 }
 
 #[tokio::test]
