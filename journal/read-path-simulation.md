@@ -41,6 +41,9 @@ The check carried the missing pose forward to the stored event, and so required 
 A pose now requires the selection only if its own event is outside the robot's missing spans, or was acknowledged and readable. The check of
 `elsewhere` still uses every pose. Exempting every incomplete robot would have left the selection from stored poses unchecked.
 
+That check was wrong again in a later schedule of seed 15. No pose of a robot's last 5 s was acknowledged, so it fell back to one in `dock`, although the robot
+had named `charger` since and all its poses there were outside the circle. A stored pose now counts only in its own zone, as the documented rule says.
+
 ## Intervals before a fork is found
 
 Two of 3,870 seeds failed with an event that is dated up to 5 s early. A robot has just booted from an old image, and no fork is

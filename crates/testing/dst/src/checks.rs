@@ -176,6 +176,8 @@ impl AnswerCheck<'_> {
                 get_pose_event(&predecessors.find(|it| it.robot == robot)?.location)
             };
             let stored = std::iter::successors(get_pose_event(location), get_previous).find(|it| !is_named(it));
+            // A later zone replaces a pose.
+            let stored = stored.filter(|it| it.location.zone == location.zone);
             Location { point: location.point.and(stored.and_then(|it| it.location.point)), ..*location }
                 .is_in_area(selection)
         });
