@@ -48,7 +48,9 @@ async fn destroyed_object_is_recorder_loss_until_its_file_returns() {
     let answer = run_query(&cluster, &incident.selection).await;
     assert_eq!((list_types(&answer["events"]), &answer["incomplete"]), (list_types(&incident.events), &json!([])));
     // The roster of a later window has the finding's defect.
-    Incident::record(&cluster, &[json!({"type": "later"})]).await.assert_unchanged(&cluster).await;
+    let _witness = crate::transparency::start_witness(&cluster, "insurer").await;
+    let later = Incident::record(&cluster, &create_events("later")).await;
+    export_until(&cluster, &later.selection.replace("--robot cart", ""), "later.cbb", "witnessed_before").await;
 }
 
 #[tokio::test]
