@@ -1929,7 +1929,8 @@ def list_lineage(robot: Robot, branch: Branch, window: Interval, version: int) -
     ids = [chain.id for chain in robot.ordered_chains]
     earlier_ids = ids[: ids.index(branch.chain)] if branch.chain in ids else []
     trunks = [trunk for chain in earlier_ids for trunk in get_sealed_branches(robot, chain)[:1]]
-    trunks = [trunk for trunk in trunks if version < 3 or trunk.entries[-1].time.is_before(window)]
+    if version > 2 and not starts_after_window(robot, branch, window):
+        trunks = [trunk for trunk in trunks if trunk.entries[-1].time.is_before(window)]
     return [e for trunk in trunks for e in trunk.entries] + branch.ancestors + branch.entries
 
 
@@ -1944,7 +1945,7 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
     arrival = max((p.earliest for p in placements if p.earliest <= start), default=MIN)
     placements = [p for p in placements if not is_strict or p.overlaps(window)]
 
-    def locate_branch(branch: Branch) -> int:
+    def locate_branch(branch: Branch, default: int) -> int:
         entries = list_lineage(robot, branch, window, version)
         last_before = next((e.sequence for e in reversed(entries) if e.time.is_before(window)), 0)
         can_lack_vehicles = is_strict and (last_before > MAX_HISTORY_ENTRIES or arrival > MIN)
@@ -1993,12 +1994,14 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
         unloaded = [UNKNOWN] if vehicles and can_lack_vehicles else []
         return max([track.finish() for track in tracks] + unloaded)
 
-    presences = [
-        locate_branch(b)
-        for b in list_current_branches(robot, selection)
-        if not is_strict
-        or not (is_superseded_tail(robot, b, window) or starts_after_window(robot, b, window))
-    ]
+    presences = []
+    for branch in list_current_branches(robot, selection):
+        if is_strict and is_superseded_tail(robot, branch, window):
+            continue
+        if not (is_strict and starts_after_window(robot, branch, window)):
+            presences.append(locate_branch(branch, default))
+        elif locate_branch(branch, UNKNOWN) == INSIDE:
+            presences.append(INSIDE)
     return max(presences + [default] * (is_strict and len(placements) > 1), default=default)
 
 

@@ -79,8 +79,7 @@ impl<'a> Locator<'a> {
         let fixed = self.robot.record.get_fixed_location(Window { from: self.start, to: selection.to });
         let (robot, window, is_strict) = (self.robot, selection.window(), version >= BundleVersion::V3);
         let is_current = |branch: &&Branch| {
-            robot.can_be_current(branch, window)
-                && !(is_strict && (robot.is_superseded_tail(branch, window) || self.starts_after_window(branch)))
+            robot.can_be_current(branch, window) && !(is_strict && robot.is_superseded_tail(branch, window))
         };
         // A robot that returns to the site has no location there yet.
         let has_returned = is_strict && robot.list_event_windows(self.header, window).len() > 1;
@@ -95,7 +94,14 @@ impl<'a> Locator<'a> {
                 }
             });
             let branches = robot.branches.iter().filter(is_current);
-            let presences = branches.map(|branch| self.locate_branch(branch, region, default, version, is_added));
+            let presences = branches.filter_map(|branch| {
+                let locate = |default| self.locate_branch(branch, region, default, version, is_added);
+                match is_strict && self.starts_after_window(branch) {
+                    // A later chain adds only the line to its first pose.
+                    true => Some(locate(Presence::Unknown)).filter(|presence| *presence == Presence::Inside),
+                    false => Some(locate(default)),
+                }
+            });
             presences.chain(has_returned.then_some(default)).max().unwrap_or(default)
         })
     }
@@ -161,13 +167,14 @@ impl<'a> Locator<'a> {
     /// An earlier chain that goes on into the window has another writer, or is located by itself.
     fn list_lineage(&self, branch: &'a Branch, version: BundleVersion) -> Vec<(&'a Branch, usize)> {
         let (robot, window) = (self.robot, self.header.selection.window());
+        let follows_any = version < BundleVersion::V3 || self.starts_after_window(branch);
         let get_previous = |&(branch, _): &(&'a Branch, usize)| match branch.parent {
             Some(parent) => Some((&robot.branches[parent.branch], parent.index + 1)),
             None => {
                 let chain_index = robot.ordered_chains.iter().position(|chain| chain.id == branch.chain)?;
                 let earlier = robot.ordered_chains[..chain_index].iter();
                 let mut trunks = earlier.filter_map(|chain| robot.list_sealed_branches(chain.id).next());
-                let trunk = trunks.rfind(|trunk| version < BundleVersion::V3 || trunk.has_ended_before(window))?;
+                let trunk = trunks.rfind(|trunk| follows_any || trunk.has_ended_before(window))?;
                 Some((trunk, trunk.entries.len()))
             }
         };

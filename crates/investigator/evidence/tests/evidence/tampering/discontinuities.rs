@@ -48,10 +48,13 @@ fn record_locations() -> Vec<Robot> {
     let mut cloned = create("cloned", &|robot| record_pose(robot, 15_000, 50));
     cloned.add_chain(create_successor(&cloned, 3000, |robot| record_pose(robot, 11_000, 2)), at(3000));
     let mut replaced = create("replaced-later", &|_| {});
-    replaced.add_chain(create_successor(&replaced, 40_000, |robot| record_pose(robot, 41_000, 2)), at(40_000));
+    replaced.add_chain(create_successor(&replaced, 40_000, |robot| record_pose(robot, 41_000, 60)), at(40_000));
+    let mut moving = create("replaced-moving", &|_| {});
+    moving.add_chain(create_successor(&moving, 40_000, |robot| record_pose(robot, 41_000, -50)), at(40_000));
     vec![
         cloned,
         replaced,
+        moving,
         create("old-pose", &|robot| record_ticks(robot, 4097)),
         create("oldest-usable-pose", &|robot| record_ticks(robot, 4096)),
         create("overflow", &|robot| _ = robot.record_system(at(2000), &OVERFLOW)),
@@ -244,14 +247,14 @@ impl Suite {
 fn pose_excludes_a_robot_only_across_an_unbroken_chain() {
     let summary = verify(&export_locations(BundleVersion::V3), 0).unwrap().answer.get_summary().clone();
     assert_eq!(summary.elsewhere, ["oldest-usable-pose", "pose-after-overflow", "replaced-later", "salvaged"]);
-    assert_eq!(summary.selected, ["cloned", "old-pose", "overflow", "returned"]);
+    assert_eq!(summary.selected, ["cloned", "old-pose", "overflow", "replaced-moving", "returned"]);
     assert_eq!(summary.unlocated, ["old-pose", "overflow", "returned"]);
 }
 
 #[test]
 fn version_2_bundle_verifies_without_its_unproven_absences() {
     let summary = verify(&export_locations(BundleVersion::V2), 0).unwrap().answer.get_summary().clone();
-    assert_eq!(summary.elsewhere, ["oldest-usable-pose", "pose-after-overflow"]);
+    assert_eq!(summary.elsewhere, ["oldest-usable-pose", "pose-after-overflow", "replaced-later"]);
     assert_eq!(summary.unlocated, ["cloned", "old-pose", "overflow", "returned"]);
 }
 
