@@ -13,5 +13,7 @@ matches count towards no limit until they are evaluated.
 
 **A regression of that fix,** found by an independent test of answers, by a model: the salvaged matches then filled the limit when the other
 candidates lay just outside the range, so the search asked for no more, and skipped its first matches. That decision now ignores salvaged matches.
+The same test found two more. One cited revoked entry added 20,000 headers to a bundle, so only the first 1,024 after a revocation are linked.
+A scan ended a salvaged block at its receipt, where a query [counts that 5 s later](receipts-differed-by-route.md); it now does too.
 
 **Tests.** `counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it` and `salvaged_matches_displace_no_other_and_are_never_dropped`.

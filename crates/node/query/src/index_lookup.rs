@@ -38,6 +38,8 @@ const ENTRY_BYTES: u64 = 100;
 const MIN_RECORD_BYTES: u64 = 4 << 10;
 /// The most entries of a forked stream that are read only to link the needed ones.
 const MAX_FORK_LINK_ENTRIES: u64 = 32_768;
+/// The most entries after a revocation that are linked to the sealed ones.
+const MAX_REVOKED_LINK_ENTRIES: u64 = 1024;
 const MAX_CONCURRENT_SEAL_READS: usize = 64;
 
 /// One stream of a robot in an index lookup.
@@ -226,7 +228,10 @@ fn check_ranges(store: &Store, status: &StreamStatus) -> Result<(), ServiceError
 /// Adds the entries that link the salvaged or revoked ones of `need` to their sealed predecessor, whose anchors date them.
 fn add_links_to_trunk(need: &mut ChainNeed, statuses: &[StreamStatus]) {
     let branches = statuses.iter().filter(|it| it.key.chain == need.chain && it.key.class != StreamClass::Sealed);
-    for held in branches.flat_map(|status| &status.ranges).map(|range| range.sequences) {
+    for (class, held) in branches.flat_map(|status| status.ranges.iter().map(|it| (status.key.class, it.sequences))) {
+        // A revoked robot goes on recording anchors, which date its later entries.
+        let max_length = if class == StreamClass::Unsealed { u64::MAX } else { MAX_REVOKED_LINK_ENTRIES };
+        let held = SequenceRange::new(held.first, held.last.min(held.first.saturating_add(max_length)));
         if let Some(needed) = need.sequences.get_ranges().iter().rev().find_map(|range| range.intersect(&held)) {
             let last = if needed.last - held.first <= MAX_FORK_LINK_ENTRIES { needed.last } else { held.first };
             need.sequences.insert(SequenceRange::new(held.first.saturating_sub(1), last));
@@ -490,6 +495,23 @@ mod tests {
 
     use super::*;
     use crate::testing::open_store_with;
+
+    #[tokio::test(start_paused = true)]
+    async fn links_every_salvaged_entry_and_only_the_first_revoked_ones() {
+        let chain = TestChain::generate(1, 3000);
+        let mut statuses = open_store_with(vec![chain.build_record(10, 2999)]).await.list_streams(chain.stream.robot);
+        for (class, sequence, expected_count) in [
+            (StreamClass::Unsealed, 2008, 2000),
+            (StreamClass::AfterRevocation, 18, 10),
+            (StreamClass::AfterRevocation, 2008, 1),
+        ] {
+            statuses[0].key.class = class;
+            let sequences = SequenceSet::from_iter([SequenceRange::new(sequence, sequence)]);
+            let mut need = ChainNeed { chain: chain.stream.chain, sequences, min_boot: 0 };
+            add_links_to_trunk(&mut need, &statuses);
+            assert_eq!(need.sequences.get_count(), expected_count, "{class:?}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn lookup_fails_once_the_store_has_lost_an_entry_of_its_status() {

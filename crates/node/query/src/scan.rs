@@ -323,7 +323,10 @@ fn find_candidates(
         let Some(block) = block else {
             break;
         };
-        let times @ [first_time, last_time] = estimate_block_times(index, &block, &filter.policy)?;
+        // A salvaged or revoked block can have its anchors in the sealed stream, and its receipts then count later.
+        let delay = if filter.stream.class == StreamClass::Sealed { 0 } else { RECEIPT_DELAY_NS };
+        let times @ [first_time, last_time] = estimate_block_times(index, &block, &filter.policy)?
+            .map(|time| Interval::new(time.earliest, time.latest.saturating_add(delay)));
         let is_past_window = if is_newest_first { last_time.is_before(window) } else { first_time.is_after(window) };
         // The sequences of a forked stream are not in order of time, and a read returns every branch.
         if is_past_window && !filter.is_forked {

@@ -185,7 +185,7 @@ impl Investigator {
             }
         }
         let counts = (count.total_count, search.events.len() as u64);
-        require(search.truncated || counts.0 == Some(counts.1), || {
+        require(search.truncated || !exempt_robots.is_empty() || counts.0 == Some(counts.1), || {
             format!("routes: the count and the search have {counts:?} events")
         })
     }

@@ -123,6 +123,13 @@ async fn counts_an_event_once_although_its_bounds_include_a_move() {
 #[tokio::test]
 async fn counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it() {
     let cluster = start_with_robots("", &["cart", "keeping", "losing"]).await;
+    // The replicas' estimates make this burst the best candidates of a range that starts just after it.
+    for event_count in [20, 1] {
+        record_with(&cluster, "cart", "", &vec![json!({"type": "brake"}); event_count]).await;
+    }
+    let events = &run_search(&cluster, "--type brake").await["events"];
+    let burst_end: Timestamp = events[19]["latest"].as_str().unwrap().parse().unwrap();
+    let after_burst = burst_end + jiff::SignedDuration::from_micros(1);
     let start = Timestamp::now();
     let earlier_window = close_window(&cluster, start, &["keeping", "losing"]).await;
     for robot in ["keeping", "losing"] {
@@ -158,15 +165,7 @@ async fn counts_a_salvaged_tail_once_whether_or_not_the_robot_keeps_it() {
         record_with(&cluster, restarted, "", &vec![json!({"type": "drive"}); 5]).await;
         assert_eq!(count_matches(&cluster, &format!("--robot {robot} --type impact")).await, [1; 2], "{robot}");
     }
-
-    // The replicas' estimates make the burst the best candidates of a range that ends just before it.
-    for event_count in [1, 20] {
-        record_with(&cluster, "cart", "", &vec![json!({"type": "brake"}); event_count]).await;
-    }
-    let events = &run_search(&cluster, "--robot cart --type brake").await["events"];
-    let burst_start: Timestamp = events[1]["earliest"].as_str().unwrap().parse().unwrap();
-    let end = burst_start - jiff::SignedDuration::from_micros(1);
-    let search = format!("--site plant --from {start} --to {end} --type brake --newest-first --limit");
+    let search = format!("--site plant --from {after_burst} --to {} --type brake --limit", Timestamp::now());
     let expected = run_search(&cluster, &format!("{search} 100")).await;
     assert_eq!(run_search(&cluster, &format!("{search} 1")).await["events"][0]["hash"], expected["events"][0]["hash"]);
 }
