@@ -1,10 +1,11 @@
 """Events on a disk that survived a restore are served.
 
-Trigger: the only surviving node is declared lost, the robot is enrolled again, and the node then returns.
+Trigger: the only surviving node is declared lost, the robot is enrolled again with a new chain, and the node returns.
 Expected: the robot's earlier events are listed.
 With --control, the node starts with the others.
 """
 
+import shutil
 import time
 
 from harness import operations
@@ -35,6 +36,8 @@ def run_scenario():
         if not IS_CONTROL:
             assert wait_until(lambda: cluster.run_command("node", "declare-lost", "node-3").returncode == 0, 60, 1)
         operations.wait_until_ready(cluster)
+        if not IS_CONTROL:
+            shutil.rmtree(cart.directory)
         cluster.run_checked("robot", "enroll", "cart", "--site", "plant", "--robot-dir", cart.directory)
         operations.start_nodes(cluster)
         time.sleep(5)

@@ -29,5 +29,5 @@ pub use contacts::get_contact;
 pub use control::{Control, ControlOptions, ControlStatus, FindingList, Stats};
 pub use error::ControlError;
 pub use proposer::MAX_COMMAND_BYTES;
-pub use superseded::{recover_superseded_states, save_superseded_state};
+pub use superseded::{PendingRecovery, recover_superseded_states, save_superseded_state};
 pub use transport::{RequestHandler, Transport};

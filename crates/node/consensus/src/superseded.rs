@@ -1,9 +1,9 @@
 //! Keeps the state of a disk that has survived, until the restored cluster has taken over what only it has.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use cbb_control_state::{Command, ControlState, RECOVERY_PASS_COUNT};
-use cbb_format::{Finding, FindingKind};
+use cbb_format::{Finding, FindingKind, RobotId};
 use cbb_platform::{Platform, WorkClass};
 
 use crate::bootstrap::NO_LEADER;
@@ -58,18 +58,36 @@ async fn read_state(platform: &Platform, directory: &Path) -> Result<AppliedStat
     store.replay_log().map_err(|error| ControlError::storage(directory, error))
 }
 
-/// Commits what only the states in `directory` have, reports the robots that conflict, and deletes the files.
+/// A superseded state whose changes are committed. Each start recovers it again until its file is deleted.
+pub struct PendingRecovery {
+    /// The old and the new id of each robot that was enrolled again. This node may hold records under the old one.
+    pub successors: Vec<(RobotId, RobotId)>,
+    path: PathBuf,
+}
+
+impl PendingRecovery {
+    /// Deletes the file of the superseded state.
+    pub async fn delete_file(self, platform: &Platform) -> Result<(), ControlError> {
+        let (file_system, path) = (platform.file_system.clone(), self.path.clone());
+        let removal = platform.run_blocking(WorkClass::Disk, move || file_system.remove_file(&path));
+        removal.await.map_err(|error| ControlError::storage(self.path, error))
+    }
+}
+
+/// Commits what only the states in `directory` have, and reports the robots that conflict. Returns the states that have
+/// successors, and deletes the files of the others.
 pub async fn recover_superseded_states(
     platform: &Platform,
     control: &Control,
     directory: &Path,
-) -> Result<(), ControlError> {
+) -> Result<Vec<PendingRecovery>, ControlError> {
     let (file_system, owned_directory) = (platform.file_system.clone(), directory.to_owned());
     let names = match platform.run_blocking(WorkClass::Disk, move || file_system.list_directory(&owned_directory)).await
     {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result.map_err(|error| ControlError::storage(directory, error))?,
     };
+    let mut recoveries = Vec::new();
     for name in names {
         let path = directory.join(name);
         let (bytes, _) = read_optional_file(platform, &path).await?.unwrap_or_default();
@@ -85,11 +103,16 @@ pub async fn recover_superseded_states(
         let commands = control.get_state().list_replica_commands(&applied.state, control.get_node_id());
         propose_commands(control, commands).await?;
         propose_commands(control, report_unrecovered_robots(platform, control, &applied.state)).await?;
-        let (file_system, owned_path) = (platform.file_system.clone(), path.clone());
-        let removal = platform.run_blocking(WorkClass::Disk, move || file_system.remove_file(&owned_path));
-        removal.await.map_err(|error| ControlError::storage(path, error))?;
+        let state = control.get_state();
+        let robots = state.list_unrecovered_robots(&applied.state).into_iter();
+        let successors = robots.filter_map(|old| Some((old.id, state.find_successor(&applied.state, old)?.id)));
+        let recovery = PendingRecovery { successors: successors.collect(), path };
+        match recovery.successors.is_empty() {
+            true => recovery.delete_file(platform).await?,
+            false => recoveries.push(recovery),
+        }
     }
-    Ok(())
+    Ok(recoveries)
 }
 
 async fn propose_commands(control: &Control, commands: Vec<Command>) -> Result<(), ControlError> {
@@ -109,7 +132,11 @@ async fn propose_commands(control: &Control, commands: Vec<Command>) -> Result<(
 /// Returns a report for each robot of `superseded` whose events no query can find.
 fn report_unrecovered_robots(platform: &Platform, control: &Control, superseded: &ControlState) -> Vec<Command> {
     let (state, node) = (control.get_state(), control.get_node_id());
-    let reports = state.list_unrecovered_robots(superseded).into_iter().map(|old| {
+    let mut robots = state.list_unrecovered_robots(superseded);
+    robots.retain(|old| {
+        state.find_successor(superseded, old).is_none_or(|robot| old.chains.iter().any(|it| !robot.has_chain(it.id)))
+    });
+    let reports = robots.into_iter().map(|old| {
         let detail = format!(
             "before the restore, robot {:?} had id={}, which cannot be recovered; the disk of node {node} may hold events of it that are not served",
             old.name, old.id

@@ -90,6 +90,11 @@ impl Robot {
         self.keys.iter().find(|key| key.id == id)
     }
 
+    /// Whether the chain with `id` is registered for the robot.
+    pub fn has_chain(&self, id: ChainId) -> bool {
+        self.chains.iter().any(|chain| chain.id == id)
+    }
+
     /// Whether the robot was placed in `site` at any time from `from` to `to`, both inclusive.
     pub fn was_in_site(&self, site: SiteId, from: i64, to: i64) -> bool {
         let ends = self.site_history.iter().skip(1).map(|next| next.since);

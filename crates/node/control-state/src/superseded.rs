@@ -26,6 +26,11 @@ impl ControlState {
         commands.extend(superseded.shards.iter().filter_map(|shard| self.create_robots_command(superseded, shard)));
         let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
         commands.extend(robots.filter_map(|robot| self.list_robot_commands(superseded, robot)).flatten());
+        for old in self.list_unrecovered_robots(superseded) {
+            // The keys verify the records that the successor takes over.
+            let successor = self.find_successor(superseded, old);
+            commands.extend(old.keys.iter().filter_map(|key| create_key_command(successor?, key)));
+        }
         let is_same_robot = |id| self.get_robot_name(id) == superseded.get_robot_name(id);
         for FindingRecord { id, finding, annotations, .. } in superseded.findings.iter().map(Arc::as_ref) {
             if finding.robot.into_iter().chain(finding.other_robot).all(is_same_robot) {
@@ -71,6 +76,15 @@ impl ControlState {
     pub fn list_unrecovered_robots<'a>(&self, superseded: &'a Self) -> Vec<&'a Arc<Robot>> {
         let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
         robots.filter(|robot| self.get_robot_name(robot.id) != Some(&robot.name)).collect()
+    }
+
+    /// Returns the robot as which `old` was enrolled again, with its name and one of its chains. Events from before an
+    /// enrolment belong to the first site, so `old` must have been in no other.
+    pub fn find_successor(&self, superseded: &Self, old: &Robot) -> Option<&Robot> {
+        let robot = self.robots.get_by_name(&old.name).filter(|robot| robot.id != old.id)?;
+        let first_site = robot.site_history.first()?.site;
+        let has_same_site = self.convert_site_history(superseded, old)?.iter().all(|it| it.site == first_site);
+        (has_same_site && old.chains.iter().any(|chain| robot.has_chain(chain.id))).then_some(robot)
     }
 
     /// Whether `superseded` has changes from after the version at which this state's history left its own.

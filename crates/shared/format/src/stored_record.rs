@@ -8,7 +8,7 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::codec::{Reader, compute_checksum, verify_checksum};
-use crate::{DecodedSegment, FormatError, Segment, Summary, SummaryFlags};
+use crate::{DecodedSegment, FormatError, RobotId, Segment, Summary, SummaryFlags};
 
 const FIXED_LENGTH: usize = 32;
 const DIGEST_LENGTH: usize = 4;
@@ -218,6 +218,17 @@ impl StoredRecord {
             bytes.put_u32_le(value);
         }
         Self::parse(&finish_metadata(&summary, bytes)).expect("the metadata was just encoded")
+    }
+
+    /// Returns the same record in the stream of `robot`.
+    pub fn replace_robot(mut self, robot: RobotId) -> Self {
+        let metadata = &mut self.metadata;
+        metadata.summary.stream.robot = robot;
+        let summary_offset = FIXED_LENGTH
+            + metadata.digest_count as usize * DIGEST_LENGTH
+            + metadata.citation_count as usize * CITATION_DIGEST_LENGTH;
+        metadata.bytes = finish_metadata(&metadata.summary, metadata.bytes[..summary_offset].to_vec());
+        self
     }
 
     /// Whether the record stands for entries that retention has deleted.

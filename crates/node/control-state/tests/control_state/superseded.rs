@@ -128,3 +128,22 @@ fn repeats_no_split_after_the_restoration_or_after_another_split() {
         assert_eq!(describe_shards(&state), expected);
     }
 }
+
+#[test]
+fn only_a_robot_with_the_same_chain_and_site_takes_over_the_old_keys() {
+    let mut old = create_state(3, 3);
+    let [site, other_site] = [(); 2].map(|()| populate_site(&mut old, 0));
+    let restored = restore_backup(&old);
+    let create_enrollment = |site, chain_byte, key_index| {
+        let (chain, public_key) = (Some(cbb_format::ChainId([chain_byte; 32])), derive_key(key_index));
+        Command::EnrollRobot(Enrollment { chain, public_key, ..build_enrollment(site, 0) })
+    };
+    old.apply(create_enrollment(site, 1, 1)).unwrap();
+    for (site, chain_byte, expected_key_count) in [(site, 1, Some(2)), (site, 2, None), (other_site, 1, None)] {
+        let mut state = restored.clone();
+        state.apply(create_enrollment(site, chain_byte, 2)).unwrap();
+        recover_changes(&mut state, &old);
+        let successor = state.find_successor(&old, old.robots.get_by_name("robot-0").unwrap());
+        assert_eq!(successor.map(|robot| robot.keys.len()), expected_key_count);
+    }
+}

@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod probe;
+mod successors;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};

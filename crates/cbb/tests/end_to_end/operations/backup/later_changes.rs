@@ -8,6 +8,7 @@ use crate::harness::{TestCluster, list_field, wait_until};
 use crate::node_faults::{FAULT_SETTING, set_faults};
 use crate::operations::{list_nodes, list_shards};
 use crate::robot_session::{enroll_robot, list_finding_kinds, run_agent, run_query, select_since};
+use crate::transparency::{export_until, start_witness};
 
 /// Records an event whose type is the name of `robot`, and waits until each replica has it and each node the same state.
 async fn record_everywhere(cluster: &TestCluster, robot: &str) {
@@ -172,4 +173,43 @@ async fn new_disks_do_not_answer_for_a_robot_that_a_surviving_disk_adds_to_their
             cluster.nodes.client().with_single_endpoint(index).post_json("/v1/query", &query).await.unwrap();
         assert_eq!(list_field(&answer["events"], "type"), ["cart"], "{answer}");
     }
+}
+
+#[tokio::test]
+async fn node_that_was_declared_lost_returns_the_events_of_a_robot_that_was_enrolled_again() {
+    let (cluster, start) = (TestCluster::start().await, Timestamp::now());
+    enroll_robot(&cluster, "gate").await;
+    cluster.run("backup --output backup").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    run_agent(&cluster, "cart", "", &json!({"type": "old_key"}).to_string()).await.assert_success();
+    run_agent(&cluster, "cart", "", &json!({"command": "rotate_key"}).to_string()).await.assert_success();
+    record_everywhere(&cluster, "cart").await;
+    let earlier_selection = select_since(start);
+    cluster.nodes.stop_node(2).await.unwrap();
+    for index in 0..2 {
+        destroy_node(&cluster, index).await;
+    }
+    for index in 0..3 {
+        cluster.run(&format_restore(index, if index == 0 { "--control-state" } else { "" })).await.assert_success();
+    }
+    for index in 0..2 {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    for command in ["node declare-lost node-3", "robot enroll cart --site plant --robot-dir cart"] {
+        wait_until(command, async || (cluster.run(command).await.status == 0).then_some(())).await;
+    }
+    let _witness = start_witness(&cluster, "insurer").await;
+    run_agent(&cluster, "cart", "", &json!({"type": "new_id"}).to_string()).await.assert_success();
+
+    cluster.nodes.start_node(2).await.unwrap();
+    let directory = cluster.nodes.get_node_data_directory(2).join("superseded");
+    wait_until("the records have moved", async || directory.read_dir().unwrap().next().is_none().then_some(())).await;
+    for (selection, expected_types) in
+        [(earlier_selection, &["old_key", "cart"][..]), (select_since(start), &["old_key", "cart", "new_id"])]
+    {
+        assert_eq!(list_field(&run_query(&cluster, &selection).await["events"], "type"), expected_types);
+        export_until(&cluster, &selection, "events.cbb", "witnessed_before").await;
+    }
+    let findings = cluster.run("findings --format json").await.stdout;
+    assert!(!findings.contains("cannot be recovered"), "{findings}");
 }

@@ -76,14 +76,20 @@ pub(super) async fn catch_up(node: Weak<Node>) {
         (current.platform.clone(), current.control.clone(), current.history.archive.clone());
     let directory = current.config.get_superseded_directory();
     drop(current);
-    while let Err(error) = recover_superseded_states(&platform, &control, &directory).await {
-        if !matches!(error, ControlError::Unavailable(_) | ControlError::Overloaded { .. }) {
-            tracing::error!(%error, "cannot recover the control state from before the restore until the next start");
-            break;
+    let recoveries = loop {
+        match recover_superseded_states(&platform, &control, &directory).await {
+            Ok(recoveries) => break recoveries,
+            Err(ControlError::Unavailable(_) | ControlError::Overloaded { .. }) => {
+                tokio::time::sleep(RETRY_INTERVAL).await
+            }
+            Err(error) => {
+                tracing::error!(%error, "cannot recover the control state from before the restore until the next start");
+                break Vec::new();
+            }
         }
-        tokio::time::sleep(RETRY_INTERVAL).await;
-    }
+    };
     if let Some(node) = node.upgrade() {
+        node.tasks.spawn(super::successors::finish_recoveries(Arc::downgrade(&node), recoveries));
         node.history.state_archiver.has_recovered_superseded_states.store(true, Ordering::Relaxed);
     }
     if archive.is_shared()
