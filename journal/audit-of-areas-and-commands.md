@@ -40,3 +40,6 @@ The audit of `explain` trusted the server's `fold.count`. It now bounds the coun
 ancestors of the last 10 s, and at most the recorded events.
 
 The needless selections are in `docs/simulator.md`.
+
+After the fixes for locations across a discontinuity, seeds 1 to 3 on a5457cd2 selected 3,899 robots with zones needlessly, 759 with poses, 1,164 with
+both and 3,881 with neither. Release b6ae856 had 3,913, 720, 1,171 and 3,887. Seed 1 also found [a false `elsewhere`](line-to-a-later-chain.md).

@@ -358,3 +358,15 @@ passed with 33,524,034.
 - P was first attributed to an emptied node, which logged "skipping a lost part of the transparency log". An export had failed on the same range
   before that disk was erased. Five further runs with the suspected faults did not reproduce it.
 - N did not reproduce without a node fault: 25 of 25 immediate uploads were marked.
+
+## The twelve runs with working clock faults
+
+1c2d12c4 ran the twelve seeds and options of 60d26c6 for 120 s each, three at a time on a loaded machine; seed 409 had every kind of fault.
+Ten were clean, including 401 and 404. Two failures are open:
+
+| Seed | Failure | What is known |
+|---|---|---|
+| 418 | One query left two citations `unchecked` | One node's syncs were failing |
+| 421 | A new chain has no `chain_restart` finding | A node was destroyed 80 ms after the chain began. From reading: with a leader, `Control::report_finding` syncs only the local outbox, and the chain's registration can be committed first |
+
+A bundle now has parts only above 20,000 streamed entries, so these workloads rarely produce one.
