@@ -112,6 +112,8 @@ pub(crate) struct ChainWriter {
     refusals: Option<Refusals>,
     /// It is obsolete once its entry is durable.
     pending_loss: Option<PendingLoss>,
+    /// The newest retained event. Earlier ones that a crash loses are inside the span of the unclean restart.
+    retained_loss: Option<PendingLoss>,
     refused_event_count: u64,
     overflow_entry_count: u64,
     /// The zone that a refused event named, or the empty name after a loss of events that can have named any.
@@ -174,6 +176,7 @@ impl ChainWriter {
             spool_limit_bytes,
             refusals: None,
             pending_loss: None,
+            retained_loss: None,
             refused_event_count: 0,
             overflow_entry_count: 0,
             pending_zone: None,
@@ -256,7 +259,11 @@ impl ChainWriter {
         };
         let zone = (sequence >= self.durable_count)
             .then(|| PendingZone { position: (self.boot, sequence), name: name.clone() });
-        let loss = self.get_pending_loss();
+        let losses = self.retained_loss.filter(|loss| loss.position.1 >= self.durable_count).into_iter();
+        let loss = losses.chain(self.get_pending_loss()).reduce(|left, right| PendingLoss {
+            position: left.position.max(right.position),
+            start_time: left.start_time.min(right.start_time),
+        });
         (zone.is_some() || loss.is_some()).then_some(PendingState { loss, zone })
     }
 
@@ -309,7 +316,8 @@ impl ChainWriter {
         self.append_deferred_entries();
         let token = self.append_located_event(event, update);
         if event.retained {
-            self.add_pending_loss(self.head.monotonic_time.cast_signed(), token.sequence);
+            let start_time = self.head.monotonic_time.cast_signed();
+            self.retained_loss = Some(PendingLoss { position: (self.boot, token.sequence), start_time });
         }
         if self.check_outdated_value(event, update) {
             // No pose or retained value is trusted across an overflow entry.

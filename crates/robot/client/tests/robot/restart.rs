@@ -1,8 +1,10 @@
-//! The zone across a restart of the process within one boot of the operating system.
+//! The zone and pending losses across a restart of the process within one boot of the operating system.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_client::{Event, Robot};
+use cbb_platform::{Clock, FileSystem};
 use tokio::time::sleep;
 
 use crate::fake_cluster::FakeCluster;
@@ -52,5 +54,21 @@ async fn keeps_no_zone_of_an_event_from_before_a_fast_restart() {
         let robot = machine.start_paused();
         record_zone(&robot, "dock", age);
         assert_eq!(robot.get_status().zone, expected_zone);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_loss_starts_at_the_newest_retained_event() {
+    let (machine, robot) = start_in_aisle().await;
+    for _ in 0..3 {
+        machine.clock.lag_ns.fetch_add(1_000_000, Ordering::Relaxed);
+        robot.record(&Event { retained: true, ..create_event(b"") }).unwrap();
+        machine.clock.lag_ns.fetch_sub(1_000_000, Ordering::Relaxed);
+        robot.record(&Event { retained: true, ..create_event(b"") }).unwrap();
+        let expected = format!("start_time = {}\n", machine.clock.get_monotonic_time());
+        robot.store_pending_state().await;
+        let bytes = machine.disk.read_file(&get_robot_directory().join("loss.toml")).unwrap();
+        assert!(str::from_utf8(&bytes).unwrap().contains(&expected), "{expected}");
+        sleep(INTERVAL).await;
     }
 }
