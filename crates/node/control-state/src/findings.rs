@@ -86,6 +86,12 @@ impl Findings {
         self.by_robot.iter(robot).filter_map(|index| self.get_by_index(index))
     }
 
+    /// Returns the finding of `kind` that was reported last.
+    pub fn find_latest(&self, kind: FindingKind) -> Option<&Finding> {
+        let records = self.records.iter().filter(|record| record.finding.kind == kind && self.is_current(record));
+        records.map(|record| &record.finding).max_by_key(|finding| finding.reported_at)
+    }
+
     fn is_current(&self, record: &Arc<FindingRecord>) -> bool {
         self.get(&record.id).is_some_and(|current| Arc::ptr_eq(current, record))
     }

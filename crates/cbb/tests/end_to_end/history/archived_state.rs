@@ -384,3 +384,32 @@ async fn witness_reveals_the_rollback_of_an_idle_cluster_without_an_archive() {
     wait_until("the witness refuses", is_refused).await;
     cluster.run("audit").await.assert_error(3, "may have been rolled back");
 }
+
+#[tokio::test]
+async fn retention_pauses_for_a_week_after_a_witness_has_shown_a_rollback() {
+    let settings = format!("{DIRECTORY_ARCHIVE}hot_period_s = 1\ninterval_s = 1\nretention_interval_s = 1\n");
+    let cluster = start_with_robots(&settings, &["cart"]).await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    let incident = Incident::record(&cluster, &[json!({"type": "brake", "payload": "hard"})]).await;
+    cluster.run("retention set --type brake --max-age 1d").await.assert_success();
+    save_data_directories(&cluster).await;
+    for index in 0..5 {
+        cluster.run(&format!("hold create claim-{index} {}", incident.selection)).await.assert_success();
+        wait_until_audit_committed(&cluster).await;
+    }
+    wait_for_attestation(&cluster, "witnessed_size").await;
+    advance_clocks(&cluster, 5).await;
+    // The archive makes the scheduled passes observable, and must not reveal the rollback.
+    cluster.nodes.stop().await.unwrap();
+    list_state_copies(&cluster).iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    roll_back_data_directories(&cluster).await;
+    let is_refused = async || list_finding_kinds(&cluster).await.iter().any(|kind| kind == "witness_refusal");
+    wait_until("the witness refuses", async || is_refused().await.then_some(())).await;
+
+    advance_clocks(&cluster, 8).await;
+    super::retention::wait_for_scheduled_retention(&cluster).await;
+    assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), [""; 0]);
+    advance_clocks(&cluster, 13).await;
+    let is_expired = async || list_reasons(&run_query(&cluster, &incident.selection).await).pop();
+    assert_eq!(wait_until("the rule is applied", is_expired).await, "cart expired");
+}

@@ -201,6 +201,16 @@ async fn fork_at_expired_sequences_is_listed_and_reported() {
     assert_eq!(export_and_verify(&cluster, &selection).await["covered"], json!([]));
 }
 
+pub(super) async fn wait_for_scheduled_retention(cluster: &TestCluster) {
+    // Each scheduled round applies the rules after it has archived, so the third follows a whole one.
+    for _ in 0..3 {
+        let archived_bytes = get_node_status(cluster, 0).await.archived_bytes;
+        record_with(cluster, "cart", "", &[]).await;
+        let is_archived = async || (get_node_status(cluster, 0).await.archived_bytes > archived_bytes).then_some(());
+        wait_until("a scheduled pass has ended", is_archived).await;
+    }
+}
+
 #[tokio::test]
 async fn new_rule_is_checked_and_deletes_nothing_by_itself_for_a_week() {
     let settings = format!("{DIRECTORY_ARCHIVE}hot_period_s = 1\ninterval_s = 1\nretention_interval_s = 1\n");
@@ -215,13 +225,7 @@ async fn new_rule_is_checked_and_deletes_nothing_by_itself_for_a_week() {
     for text in ["delete nothing before", "the payloads of 1 more"] {
         assert!(output.stdout.contains(text), "{}", output.stdout);
     }
-    // Each scheduled round applies the rules after it has archived, so the third follows a whole one.
-    for _ in 0..3 {
-        let archived_bytes = get_node_status(&cluster, 0).await.archived_bytes;
-        record_with(&cluster, "cart", "", &[]).await;
-        let is_archived = async || (get_node_status(&cluster, 0).await.archived_bytes > archived_bytes).then_some(());
-        wait_until("a scheduled pass has ended", is_archived).await;
-    }
+    wait_for_scheduled_retention(&cluster).await;
     incident.assert_unchanged(&cluster).await;
     advance_clocks(&cluster, 10).await;
     let is_expired = async || list_reasons(&run_query(&cluster, &incident.selection).await).pop();

@@ -136,8 +136,7 @@ fn list_lost_spans(state: &ControlState, times: &RangeInclusive<i64>) -> Vec<Str
             problems.push(format!("the cluster was restored, so entries from {start} to {end} may be missing"));
         }
     }
-    let refusals = state.findings.iter().filter(|record| record.finding.kind == FindingKind::WitnessRefusal);
-    let latest_refusal = refusals.map(|record| &record.finding).max_by_key(|finding| finding.reported_at);
+    let latest_refusal = state.findings.find_latest(FindingKind::WitnessRefusal);
     if let Some(refusal) = latest_refusal.filter(|finding| *times.start() <= finding.reported_at) {
         problems.push(format!(
             "entries before {} may have been rolled back, because {}",

@@ -33,7 +33,7 @@ use crate::Node;
 use crate::config::NodeConfig;
 use crate::operations::archived_state::{StateArchiver, archive_state};
 
-/// Scheduled retention waits this long after a restore, which has lost the holds since its backup.
+/// Scheduled retention waits this long after a restore or a rollback, which can have lost holds.
 const RESTORE_GRACE_NS: i64 = 7 * 86_400 * NANOSECONDS_PER_SECOND;
 
 /// A node's cold tier, and its jobs.
@@ -166,7 +166,12 @@ impl Cluster for NodeCluster {
         if is_retention_paused(&node) {
             return Ok(None);
         }
-        plan_retention(&node, RuleChoice::Scheduled).await
+        let plan = plan_retention(&node, RuleChoice::Scheduled).await?;
+        // A refusal can still be in an outbox, or in the state that this node has only now confirmed.
+        if self.control.list_findings(None).await.pending.iter().any(|it| it.kind == FindingKind::WitnessRefusal) {
+            return Ok(None);
+        }
+        Ok(plan.filter(|_| !is_retention_paused(&node)))
     }
 
     async fn list_leaf_sequences(
@@ -220,9 +225,12 @@ impl Cluster for NodeCluster {
     }
 }
 
-/// Whether only an operator's command may delete anything, because of a recent restore.
+/// Whether only an operator's command may delete anything, because of a recent restore or a rollback that a witness shows.
 fn is_retention_paused(node: &Node) -> bool {
-    let pause_end = node.control.get_state().restorations.last().map(|last| last.time.saturating_add(RESTORE_GRACE_NS));
+    let state = node.control.get_state();
+    let refusal_time = state.findings.find_latest(FindingKind::WitnessRefusal).map(|finding| finding.reported_at);
+    let pause_start = state.restorations.last().map(|last| last.time).max(refusal_time);
+    let pause_end = pause_start.map(|time| time.saturating_add(RESTORE_GRACE_NS));
     pause_end.is_some_and(|end| node.get_confirmed_time().is_none_or(|now| now < end))
 }
 
