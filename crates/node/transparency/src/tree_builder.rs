@@ -130,7 +130,7 @@ impl TreeBuilder {
         let unlogged_count = work.iter().map(|(_, _, unlogged)| unlogged.get_count()).sum();
         context.unlogged_counts.lock().insert(self.shard, unlogged_count);
         let mut results = stream::iter(work)
-            .map(|(status, held, unlogged)| read_leaves(&context.store, status, held, unlogged))
+            .map(|(status, held, unlogged)| read_available_leaves(&context.store, status, held, unlogged))
             .buffered(MAX_CONCURRENT_READS);
 
         let (mut leaf_count, mut has_more) = (0, false);
@@ -238,6 +238,22 @@ fn find_unlogged_ranges(
         unproven.intersect(held).get_ranges().iter().for_each(|&range| unlogged.insert(range));
     }
     (!unlogged.is_empty()).then_some((status, held, unlogged))
+}
+
+/// Like [`read_leaves`], but leaves the archived `sequences` to a later tree if they cannot be read.
+async fn read_available_leaves(
+    store: &Store,
+    status: StreamStatus,
+    held: BranchLevels,
+    sequences: SequenceSet,
+) -> Result<StreamProgress, StoreError> {
+    let result = read_leaves(store, status.clone(), held.clone(), sequences.clone()).await;
+    let Err(error) = result else { return result };
+    let hot_sequences = sequences.subtract(&store.get_archived_sequences(&status.key));
+    if hot_sequences.is_empty() || hot_sequences == sequences {
+        return Err(error);
+    }
+    read_leaves(store, status, held, hot_sequences).await
 }
 
 /// Returns the leaves over the segments of `sequences`, up to a limit.

@@ -256,6 +256,8 @@ async fn every_node_exports_a_witnessed_hot_window_during_an_outage() {
         }
     };
     advance_log().await;
+    // These entries are archived before the next tree, unless the machine is slow.
+    record_with(&cluster, "cart", "", &[json!({"type": "step"})]).await;
     archive_everything(&cluster).await;
     proxy.set_fault(Some(Fault::Outage));
     advance_log().await;
