@@ -2,11 +2,13 @@
 
 **Found by.** An intermittent failure of a test
 
-**Symptom.** During an outage, the export of a hot window exited 3 without a cosignature.
+**Symptom.** During an outage, the export of a hot window exited 3 without a cosignature. The nodes logged that they could
+not read the stream for its tree.
 
-**Cause.** Entries had been archived before any tree logged them. The tree builder skipped the whole stream while it could
-not read those.
+**Cause.** From the logs and the code: entries had been archived before any tree logged them, and the tree builder skipped
+the whole stream while it could not read those.
 
 **Fix.** It then logs the hot entries, and leaves the archived ones to a later tree.
 
-**Test.** `every_node_exports_a_witnessed_hot_window_during_an_outage`, which now records just before it archives.
+**Test.** `every_node_exports_a_witnessed_hot_window_during_an_outage` now records just before it archives, but does not
+force that order. It passed 12 of 12 runs with the fix and 4 of 4 without, so the fix is unconfirmed.
