@@ -1,7 +1,7 @@
 //! One run: a period of load, faults and queries, then recovery and a final audit.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cbb_api::history::JobKind;
@@ -34,6 +34,7 @@ use crate::truth::{Expiry, Service, SharedTruth, Truth};
 /// The true time at which each run starts.
 pub(crate) const START_TIME: i64 = 1_800_000_000 * NANOSECONDS_PER_SECOND;
 const LOAD_DURATION: Duration = Duration::from_secs(25);
+const SHUTDOWN_DURATION: Duration = Duration::from_secs(10);
 const STEP: Duration = Duration::from_millis(10);
 /// Once faults have ended, the cluster must save everything and restore all copies within this time.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -101,7 +102,15 @@ pub fn run_variant(seed: u64, variant: Variant) -> Outcome {
             .rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()))
             .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
         let runtime = builder.build().expect("a runtime without I/O needs no resources");
-        LocalSet::new().block_on(&runtime, async { Simulation::start(seed, thread_truth, variant).await.run().await });
+        let fabric = LocalSet::new().block_on(&runtime, async {
+            let mut simulation = Simulation::start(seed, thread_truth.clone(), variant).await;
+            simulation.run().await;
+            simulation.shut_down().await
+        });
+        drop(runtime);
+        if fabric.strong_count() > 0 {
+            thread_truth.lock().counts.insert("leaked runs", 1);
+        }
     };
     let has_panicked = std::thread::Builder::new()
         .name(format!("seed {seed}"))
@@ -162,7 +171,14 @@ impl Simulation {
         Self { world: World { servers, robots, investigator_host }, investigator, is_extended, random }
     }
 
-    async fn run(mut self) {
+    /// Stops every node, which breaks the reference cycles of its handlers. Returns the fabric, which every process refers to.
+    async fn shut_down(mut self) -> Weak<Fabric> {
+        self.world.servers.iter_mut().for_each(Server::crash);
+        tokio::time::sleep(SHUTDOWN_DURATION).await;
+        Arc::downgrade(&self.world.servers[0].machine.fabric)
+    }
+
+    async fn run(&mut self) {
         let questions = self.apply_load().await;
         let end_time = self.investigator.true_clock.get_wall_time();
         let deadline = Instant::now() + RECOVERY_TIMEOUT;

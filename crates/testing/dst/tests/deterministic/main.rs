@@ -7,6 +7,7 @@ fn check_seeds(seeds: std::ops::Range<u64>) {
         let outcome = run_seed(seed);
         assert_eq!(outcome.describe_failure(), None);
         assert!(outcome.counts["events checked"] > 0, "seed {seed} checked nothing");
+        assert_eq!(outcome.counts.get("leaked runs"), None, "seed {seed} did not free its nodes");
     }
 }
 
