@@ -79,8 +79,8 @@ The check did not change. Runs took 45 to 300 s, with a debug binary and without
 
 **Unconfirmed:** in seed 31 (`--nodes 5 --duration 300`), `cbb scrub` found a truncated block and did not finish within
 120 s, which is also how long it waits for a repair. No event was lost. The node had left a shard 13 s
-earlier, and never fetches such data, so a scrub no longer waits for it. That change has no regression test, and
-the seed was not run again.
+earlier, and never fetches such data, so a scrub no longer waits for it. The seed was not run again. The regression test is
+`scrub_expects_no_repair_of_a_shard_that_the_node_has_left`.
 
 ### The third series
 
@@ -338,7 +338,7 @@ A position that two looked-up tokens name is now read, and never attested. Only 
 
 ### After the last fixes
 
-c9723ef has the fix of T, and that of [events missing before a fork is found](read-path-simulation.md#missing-events-before-a-fork-is-found). Its release
+c9723ef has the fix of T (tested by `reads_both_targets_if_a_later_round_cites_a_position_with_another_token`), and that of [events missing before a fork is found](read-path-simulation.md#missing-events-before-a-fork-is-found). Its release
 build ran the twelve seeds and options of 60d26c6 again, two at a time on 8-core machines. Ten were clean. **Two failed, and both are open.**
 
 | Seed | Failure | What is known |

@@ -24,7 +24,7 @@ Every failure was a bundle of a robot that had just forked.
 
 | Failure | Fix |
 |---|---|
-| A receipt contradicted the log (2 of the first 200 seeds) | Receipts are raised over all runs of a stream. The cause is inferred: the failure did not recur, and it has no test of its own |
+| A receipt contradicted the log (2 of the first 200 seeds) | Receipts are raised over all runs of a stream. The cause is inferred: the failure did not recur. `alignment_raises_the_receipts_of_a_trunk_that_joins_the_run_of_an_unlogged_branch` fails without the fix |
 | A robot was selected without events, because its seals were kept while its finding was pending | Void presence records are replaced by entries |
 | The log had the other branch before the exporting node had the finding, so the verifier reported a rewritten history | An export without witnesses compares the leaves with its evidence, and is repeated |
 | The same on a node without a leader, where the finding cannot be committed (2 of 3,870 seeds after that fix) | The export fails as unavailable. A warning beside a bundle that accuses the recorder was the first attempt |

@@ -29,8 +29,14 @@ const CHAINS_PER_BATCH: usize = 48;
 /// Returns the missing targets that no earlier round has handled, and marks them as looked up.
 async fn take_new_targets(loader: &mut Loader<'_>) -> Result<ContextTargets, QueryError> {
     let secret = loader.session.state.fleet.get_digest_secret();
-    let mut targets = loader.inspect_robots(move |header, robots| list_context_targets(header, robots, secret)).await?;
-    let HandledTokens { looked_up, loaded } = &mut loader.handled_tokens;
+    let targets = loader.inspect_robots(move |header, robots| list_context_targets(header, robots, secret)).await?;
+    Ok(select_new_targets(targets, &mut loader.handled_tokens))
+}
+
+fn select_new_targets(
+    mut targets: ContextTargets,
+    HandledTokens { looked_up, loaded }: &mut HandledTokens,
+) -> ContextTargets {
     targets.cited.retain(|token| looked_up.binary_search(token).is_err());
     targets.cited_by_urgent.retain(|token| looked_up.binary_search(token).is_err());
     targets.required.retain(|token| loaded.binary_search(token).is_err());
@@ -47,7 +53,7 @@ async fn take_new_targets(loader: &mut Loader<'_>) -> Result<ContextTargets, Que
     targets.required.extend(conflicting.iter().filter(|token| loaded.binary_search(token).is_err()));
     targets.required.sort();
     targets.required.dedup();
-    Ok(targets)
+    targets
 }
 
 /// Returns those of the sorted, distinct `tokens` that share their chain and sequence with another.
@@ -262,6 +268,19 @@ async fn omit_confirmed_targets(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reads_both_targets_if_a_later_round_cites_a_position_with_another_token() {
+        let [lost, replacement, other] = [(8, 1, 11), (8, 2, 12), (9, 2, 13)]
+            .map(|(sequence, boot, digest)| CitedEntry { chain_prefix: 1, sequence, boot, digest });
+        let mut handled = HandledTokens::default();
+        let mut run_round = |cited| select_new_targets(ContextTargets { cited, ..Default::default() }, &mut handled);
+
+        assert_eq!(run_round(vec![lost]).cited, [lost]);
+        let targets = run_round(vec![lost, replacement, other]);
+
+        assert_eq!((targets.cited, targets.required), (vec![other], vec![lost, replacement]));
+    }
 
     #[test]
     fn lists_only_tokens_that_share_a_position() {

@@ -4,8 +4,11 @@ use super::*;
 
 /// Inverts one byte in the middle of the largest file whose path contains `pattern`.
 fn invert_byte(cluster: &TestCluster, pattern: &str) {
+    invert_middle_byte(find_files(cluster, pattern).remove(0));
+}
+
+fn invert_middle_byte((length, path): (u64, PathBuf)) {
     use std::os::unix::fs::FileExt;
-    let (length, path) = find_files(cluster, pattern).remove(0);
     let byte = std::fs::read(&path).unwrap()[length as usize / 2];
     std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[!byte], length / 2).unwrap();
 }
@@ -31,6 +34,39 @@ async fn scrub_repairs_a_data_file_and_a_compacted_object_from_peers() {
     }
     incident.assert_unchanged(&cluster).await;
     assert_eq!(list_finding_kinds(&cluster).await, ["storage_damage"]);
+}
+
+#[tokio::test]
+async fn scrub_expects_no_repair_of_a_shard_that_the_node_has_left() {
+    let cluster = TestCluster::start_with(5, NO_ARCHIVE).await;
+    crate::robot_session::enroll_robot(&cluster, "cart").await;
+    record_with(&cluster, "cart", "", &create_events("lidar")).await;
+    let has_three_copies = async || run_job(&cluster, "scrub", "checked_bytes").await > 3 * EVENT_COUNT * PAYLOAD_BYTES;
+    wait_until("every replica has a data file", async || has_three_copies().await.then_some(())).await;
+    let get_shard = async || cluster.run("placement --format json").await.parse_json()["shards"][0].take();
+    let [former, remaining, _]: [String; 3] = serde_json::from_value(get_shard().await["replicas"].take()).unwrap();
+    let get_index = |name: &str| name["node-".len()..].parse::<usize>().unwrap() - 1;
+    cluster.nodes.kill_node(get_index(&former)).await.unwrap();
+    cluster.run(&format!("node drain {former} --no-wait")).await.assert_success();
+    wait_until("the shard has moved", async || {
+        let shard = get_shard().await;
+        (shard["copying"] == json!([]) && !shard["replicas"].as_array()?.contains(&json!(former))).then_some(())
+    })
+    .await;
+    // The node keeps its copy until every replica has adopted it.
+    cluster.nodes.kill_node(get_index(&remaining)).await.unwrap();
+    let mut files = find_files(&cluster, &format!("{former}/data/store/")).into_iter();
+    invert_middle_byte(files.find(|(_, path)| path.extension() == Some("data".as_ref())).unwrap());
+    cluster.nodes.start_node(get_index(&former)).await.unwrap();
+
+    let damage = wait_until("the node takes part in a scrub", async || {
+        let status: Value = serde_json::from_str(&cluster.run("scrub --format json").await.stdout).ok()?;
+        let node = status["nodes"].as_array()?.iter().find(|node| node["node"] == former && node["error"].is_null())?;
+        node["damage"].as_array().cloned()
+    })
+    .await;
+
+    assert!(!damage.is_empty() && damage.iter().all(|report| report["repaired"] == true), "{damage:?}");
 }
 
 #[tokio::test]

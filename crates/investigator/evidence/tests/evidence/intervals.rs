@@ -76,7 +76,7 @@ pub fn record_offline_successor(name: &str, is_enrolled: bool) -> Robot {
     let mut robot = Robot::start(name);
     robot.anchor(at(1000));
     robot.anchor(at(20_000));
-    let mut successor = if is_enrolled { Robot::enroll(name, at(29_000)) } else { robot.restart_chain(at(29_000)) };
+    let mut successor = if is_enrolled { Robot::enroll(name, at(28_000)) } else { robot.restart_chain(at(29_000)) };
     successor.offline_until = at(40_000);
     successor.boot(at(30_000));
     successor.record(at(31_000), Input::new("collision"));
@@ -146,4 +146,32 @@ fn alignment_cuts_no_record_of_another_branch() {
     let answer = assemble(header, vec![decoded]).unwrap();
     assert!(answer.loaded_events().all(|event| !event.is_unsealed()));
     assert_eq!(answer.loaded_events().filter(|event| event.event_type() == "tick").count(), 2);
+}
+
+#[test]
+fn alignment_raises_the_receipts_of_a_trunk_that_joins_the_run_of_an_unlogged_branch() {
+    let mut robot = Robot::start("cart");
+    robot.record(at(1000), Input::new("trunk"));
+    robot.seal();
+    let mut unlogged = robot.clone();
+    for time in [2000, 2001] {
+        robot.record(at(time), Input::new("logged"));
+    }
+    robot.seal();
+    unlogged.record(at(40_000), Input::new("unlogged"));
+    unlogged.seal();
+    unlogged.segments[2].received_at = at(100_000);
+    let (header, mut leaves) = (create_header(select(0, 60_000)), list_leaves(&robot));
+    // The replica that logged the leaf received all of it in a later retry.
+    (leaves[1].first_received_ns, leaves[1].last_received_ns) = (at(30_000), at(30_000));
+    let segments = [robot.segments, unlogged.segments[2..].to_vec()].concat();
+    let evidence = RobotEvidence { segments, ..RobotEvidence::new(robot.record) };
+    let mut decoded = decode_robot(&header, evidence, DecodeOptions::default()).unwrap();
+
+    decoded.align_with_log(&header, &leaves, Vec::new()).unwrap();
+
+    let answer = assemble(header, vec![decoded]).unwrap();
+    let get_latest = |name| answer.events().find(|event| event.event_type() == name).unwrap().interval().latest;
+    assert!(get_latest("logged") >= at(29_000));
+    assert!(get_latest("trunk") >= at(29_000));
 }
