@@ -9,7 +9,14 @@ use cbb_spill::SpillVec;
 /// answer. Sorting by it therefore reproduces the causal order.
 pub(crate) fn assign_causal_times(answer: &Answer, unit_ns: u64) -> SpillVec<u64> {
     let intervals = answer.events().map(|event| event.interval());
-    assign_increasing_times(intervals, answer.get_summary().from, unit_ns)
+    assign_increasing_times(intervals, get_window_start(answer), unit_ns)
+}
+
+/// Returns the start of the window, or for a path proof the first known bound of its steps.
+pub(crate) fn get_window_start(answer: &Answer) -> i64 {
+    let bounds = answer.events().flat_map(|event| [event.interval().earliest, event.interval().latest]);
+    let find_first_bound = || bounds.filter(|time| (1..i64::MAX).contains(time)).min().unwrap_or(0);
+    crate::encoder::get_coverage(answer).map_or_else(find_first_bound, |summary| summary.from)
 }
 
 fn assign_increasing_times(

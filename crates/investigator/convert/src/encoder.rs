@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cbb_evidence::{Answer, EvidenceError};
+use cbb_evidence::{Answer, AnswerSummary, EvidenceError};
 use parking_lot::Mutex;
 
 /// The name under which a file's metadata holds the answer's summary.
@@ -69,9 +69,14 @@ pub fn split_into_parts(answer: &Answer, part_bytes: usize) -> Vec<Range<usize>>
     answer.split_events(answer.get_event_ids(), EVENT_OVERHEAD_BYTES, part_bytes)
 }
 
-/// Returns the coverage, the findings and the counts of `answer` as JSON.
+/// Returns the coverage, the findings and the counts of `answer`. A path proof has no window, and so no coverage.
+pub(crate) fn get_coverage(answer: &Answer) -> Option<&AnswerSummary> {
+    answer.get_header().path.is_empty().then(|| answer.get_summary())
+}
+
+/// Returns [`get_coverage`] as JSON.
 pub(crate) fn encode_coverage(answer: &Answer) -> String {
-    serde_json::to_string(answer.get_summary()).expect("all keys are strings")
+    serde_json::to_string(&get_coverage(answer)).expect("all keys are strings")
 }
 
 /// Returns `payload` if it is UTF-8 without control characters other than tabs and line ends.

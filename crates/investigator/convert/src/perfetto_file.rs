@@ -8,8 +8,8 @@ use cbb_spill::SpillVec;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::causal_time::assign_causal_times;
-use crate::encoder::{COVERAGE_KEY, decode_text};
+use crate::causal_time::{assign_causal_times, get_window_start};
+use crate::encoder::{COVERAGE_KEY, decode_text, get_coverage};
 use crate::{ExportError, FileEncoder};
 
 const NANOSECONDS_PER_MICROSECOND: u64 = 1000;
@@ -82,7 +82,7 @@ impl FileEncoder for PerfettoEncoder {
 
     fn start_file(answer: &Answer) -> Result<(Self, ()), ExportError> {
         let times_us = assign_causal_times(answer, NANOSECONDS_PER_MICROSECOND);
-        let origin_us = convert_to_microseconds(answer.get_summary().from).min(*times_us.first().unwrap_or(&u64::MAX));
+        let origin_us = convert_to_microseconds(get_window_start(answer)).min(*times_us.first().unwrap_or(&u64::MAX));
         let robots = answer.get_robots().iter().filter(|robot| robot.get_entry_count() > 0);
         let first_thread_id = WINDOW_THREAD_ID + 1 + answer.get_summary().incomplete.len();
         let thread_ids = robots.map(|robot| robot.get_record().name.clone()).zip(first_thread_id..).collect();
@@ -129,11 +129,16 @@ impl PerfettoEncoder {
                    "ts": from, "dur": to.saturating_sub(from), "args": args})
         };
         let origin = format_time((self.origin_us * NANOSECONDS_PER_MICROSECOND) as i64);
-        let metadata = json!({"cbb.origin": origin, COVERAGE_KEY: summary});
+        let metadata = json!({"cbb.origin": origin, COVERAGE_KEY: get_coverage(answer)});
         let site_name = name_track("process_name", EVENT_PROCESS_ID, 0, &summary.site);
         let mut output = format!("{{\"metadata\":{metadata},\"traceEvents\":[\n{site_name}").into_bytes();
 
-        let status = if summary.incomplete.is_empty() { "complete" } else { "INCOMPLETE" };
+        let Some(summary) = get_coverage(answer) else { return output };
+        let status = match (summary.incomplete.is_empty(), cbb_evidence::list_caveats(summary).is_empty()) {
+            (false, _) => "INCOMPLETE",
+            (true, false) => "HAS CAVEATS",
+            (true, true) => "complete",
+        };
         write_record(&name_track("process_name", COVERAGE_PROCESS_ID, 0, &format!("Coverage: {status}")), &mut output);
         write_record(&name_track("thread_name", COVERAGE_PROCESS_ID, WINDOW_THREAD_ID, "window"), &mut output);
         let name = format!("{} to {}", format_time(summary.from), format_time(summary.to));

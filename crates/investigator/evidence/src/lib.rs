@@ -6,6 +6,7 @@
 
 mod answer;
 mod bundle;
+mod caveats;
 mod chain;
 mod citation;
 mod coverage;
@@ -48,6 +49,7 @@ pub use bundle::{
     VerifiedBundle, encode_proofs_section, encode_query_registry_section, encode_registry_section,
     encode_robot_section, get_preamble, read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
 };
+pub use caveats::list_caveats;
 pub use cbb_causality::{
     Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Polygon, Reason, Relation, RelationKind, TimeBasis,
     Window, ZoneMap,

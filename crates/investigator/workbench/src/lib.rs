@@ -3,7 +3,6 @@
 //! `cbb view` serve the same bytes.
 
 mod assets;
-mod caveats;
 mod compression;
 mod graph;
 mod key_events;

@@ -2,13 +2,12 @@
 //! `docs/api.md` specifies the layout.
 
 use bytes::Bytes;
-use cbb_evidence::{Answer, AnswerSummary, Event, EventId, EvidenceError, TimeBasis, format_time};
+use cbb_evidence::{Answer, AnswerSummary, Event, EventId, EvidenceError, TimeBasis, format_time, list_caveats};
 use cbb_format::{ChainId, ChannelSchema};
 use cbb_spill::SpillVec;
 use indexmap::IndexSet;
 use serde::Serialize;
 
-use crate::caveats::list_caveats;
 use crate::compression::apply_byte_delta;
 use crate::graph::{EdgeKind, EntryTable, Graph};
 use crate::key_events::suggest_key_events;

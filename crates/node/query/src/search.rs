@@ -147,6 +147,11 @@ impl Search {
 
     /// Searches the listed events of a bundle's `answer`.
     pub fn answer_from(&self, answer: &Answer) -> Result<EventList, QueryError> {
+        if !answer.get_header().path.is_empty() {
+            return Err(QueryError::InvalidInput(
+                "a path proof has no window to search; `cbb query` lists its steps".into(),
+            ));
+        }
         // The bundle's area selected its robots; this search's area filters their events.
         let outer = Selection { zones: Vec::new(), near: None, ..answer.get_header().selection.clone() };
         self.selections[0].check_inside(&outer).map_err(|error| QueryError::InvalidInput(error.to_string()))?;

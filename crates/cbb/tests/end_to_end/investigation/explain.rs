@@ -47,6 +47,15 @@ async fn finds_hash_path_through_another_robot() {
     let text = cluster.run(&format!("explain {open} {brake} --proof path.cbb")).await.assert_success().stdout;
     assert!(text.starts_with(&format!("{open} happened before {brake}")), "{text}");
     cluster.run("verify path.cbb --trust-root cluster/trust-root.json").await.assert_success();
+    let proof = "--bundle path.cbb --trust-root cluster/trust-root.json";
+    let trace = cluster.run(&format!("query {proof} --format perfetto")).await.parse_json();
+    assert!(trace["metadata"]["cbb.coverage"].is_null() && !trace.to_string().contains("Coverage:"), "{trace}");
+    assert!(trace["metadata"]["cbb.origin"].as_str().unwrap().parse::<Timestamp>().unwrap() > Timestamp::UNIX_EPOCH);
+    cluster.run(&format!("search {proof} --type brake")).await.assert_error(2, "no window to search");
+    for (options, expected_track) in [("", "Coverage: complete"), ("--type misspelt", "Coverage: HAS CAVEATS")] {
+        let trace = cluster.run(&format!("query {OFFLINE} {options} --format perfetto")).await.parse_json();
+        assert_eq!(trace["traceEvents"][1]["args"]["name"], expected_track, "{}", trace["metadata"]);
+    }
     cluster.run(&format!("explain {open} {idle} --proof none.cbb")).await.assert_error(2, "no proof");
     for (event, expected_message) in
         [("cart", "ROBOT:SEQUENCE"), ("ghost:1", "unknown robot"), ("cart:99999", "no event cart:99999")]

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use cbb_evidence::{Answer, AnswerSummary, FindingRecord, Incomplete};
+use cbb_evidence::{Answer, AnswerSummary, FindingRecord, Incomplete, list_caveats};
 use maud::{Markup, html};
 
 use super::text::{SiteClock, Untrusted};
-use crate::caveats::list_caveats;
 
 /// The most items of one list that precede the key events.
 const MAX_LEADING_ITEMS: usize = 5;

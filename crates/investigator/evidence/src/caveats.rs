@@ -1,6 +1,6 @@
-//! What keeps the page and the report from calling an answer complete, apart from missing spans.
+//! What keeps the page, the report and a trace from calling an answer complete, apart from missing spans.
 
-use cbb_evidence::AnswerSummary;
+use crate::AnswerSummary;
 
 /// Returns one sentence for each caveat of `summary`.
 pub fn list_caveats(summary: &AnswerSummary) -> Vec<String> {
