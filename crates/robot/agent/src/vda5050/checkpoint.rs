@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::MessageMapper;
 use super::continuity::Continuity;
+use super::mapper::Alarms;
 
 const FILE_NAME: &str = "vda5050.json";
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,7 +23,7 @@ struct Checkpoint {
     clock_id: Option<String>,
     monotonic_time: u64,
     wall_time: i64,
-    vehicles: BTreeMap<String, Continuity<Duration>>,
+    vehicles: BTreeMap<String, (Continuity<Duration>, Alarms)>,
 }
 
 impl Checkpoint {
@@ -52,8 +53,8 @@ impl PersistentMapper {
             Ok(checkpoint) => {
                 let (now, checkpoint_age) = (Instant::now(), checkpoint.compute_age());
                 let convert_age = |age: Duration| now.checked_sub(age.saturating_add(checkpoint_age)).unwrap_or(now);
-                for (vehicle, continuity) in &checkpoint.vehicles {
-                    mapper.restore_continuity(vehicle, continuity.convert_times(convert_age));
+                for (vehicle, (continuity, alarms)) in &checkpoint.vehicles {
+                    mapper.restore_continuity(vehicle, continuity.convert_times(convert_age), alarms.clone());
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -74,8 +75,10 @@ impl PersistentMapper {
 
     fn create_checkpoint(&self) -> Checkpoint {
         let (monotonic_time, wall_time) = (SystemClock.get_monotonic_time(), SystemClock.get_wall_time());
-        let vehicles =
-            self.mapper.list_continuities().map(|(name, it)| (name.into(), it.convert_times(|at| at.elapsed())));
+        let vehicles = self
+            .mapper
+            .list_continuities()
+            .map(|(name, it, alarms)| (name.into(), (it.convert_times(|at| at.elapsed()), alarms.clone())));
         Checkpoint {
             clock_id: SystemClock.read_monotonic_clock_id(),
             monotonic_time,

@@ -3,19 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use cbb_client::{Event, MAX_EVENT_DELAY};
+use cbb_client::Event;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::EventSink;
+use super::topic_clock::TopicClock;
 
 /// The standard requires a state at least every 30 s.
 const STATE_TIMEOUT: Duration = Duration::from_secs(35);
-/// A delay that lasts longer counts as a step of the vehicle's clock.
-const MAX_DELAY_DURATION: Duration = Duration::from_secs(30);
-/// A vehicle's clock may be this much slower than the bridge's.
-const MAX_CLOCK_RATE_RATIO: f64 = 1.001;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct LastHeader<Time> {
@@ -41,12 +38,9 @@ pub(super) struct Continuity<Time = Instant> {
     is_offline_confirmed: bool,
     /// The broker has published the vehicle's last will, and no state has arrived since.
     is_connection_broken: bool,
-    /// The `timestamp` of a state, and when it would have arrived with the least delay seen.
+    /// By topic name, because a vehicle can stamp each topic at another stage.
     #[serde(skip)]
-    clock_reading: Option<(Timestamp, Instant)>,
-    /// Since when every state has been late.
-    #[serde(skip)]
-    delay_start: Option<Instant>,
+    clocks: BTreeMap<String, TopicClock>,
 }
 
 impl Default for Continuity {
@@ -57,8 +51,7 @@ impl Default for Continuity {
             is_offline: false,
             is_offline_confirmed: false,
             is_connection_broken: false,
-            clock_reading: None,
-            delay_start: None,
+            clocks: BTreeMap::new(),
         }
     }
 }
@@ -75,8 +68,7 @@ impl<Time: Copy> Continuity<Time> {
             is_offline: self.is_offline,
             is_offline_confirmed: false,
             is_connection_broken: self.is_connection_broken,
-            clock_reading: None,
-            delay_start: None,
+            clocks: BTreeMap::new(),
         }
     }
 }
@@ -115,29 +107,13 @@ impl Continuity {
         (self.state_expected_since, self.is_offline, self.is_offline_confirmed) = (Some(time), false, false);
     }
 
-    /// Declares the span of a state that took longer to arrive than earlier ones. A step of the vehicle's clock
-    /// looks the same, so the state is not dated back.
-    pub fn check_timestamp(&mut self, timestamp: Timestamp, arrival: Instant, sink: &mut dyn EventSink) {
-        let mut expected_arrival = arrival;
-        if let Some((previous_timestamp, previous_arrival)) = self.clock_reading
-            && let Ok(interval) = Duration::try_from(timestamp.duration_since(previous_timestamp))
-        {
-            if interval.is_zero() {
-                return;
-            }
-            expected_arrival = arrival.min(previous_arrival + interval.mul_f64(MAX_CLOCK_RATE_RATIO));
-        }
-        // Some vehicles state whole seconds.
-        let resolution = Duration::from_secs((timestamp.subsec_nanosecond() == 0).into());
-        if arrival > expected_arrival + MAX_EVENT_DELAY + resolution {
+    /// Declares the span of a message that took longer to arrive than earlier ones of the topic `name`. A step of the
+    /// vehicle's clock looks the same, so the message is not dated back.
+    pub fn check_timestamp(&mut self, name: &str, timestamp: Timestamp, arrival: Instant, sink: &mut dyn EventSink) {
+        let clock = self.clocks.entry(name.into()).or_insert_with(|| TopicClock::new(timestamp, arrival));
+        if let Some(expected_arrival) = clock.detect_delay(timestamp, arrival) {
             sink.report_loss(0, expected_arrival);
-            if arrival > *self.delay_start.get_or_insert(arrival) + MAX_DELAY_DURATION {
-                (expected_arrival, self.delay_start) = (arrival, None);
-            }
-        } else {
-            self.delay_start = None;
         }
-        self.clock_reading = Some((timestamp, expected_arrival));
     }
 
     pub fn end_subscription(&mut self) {
@@ -145,11 +121,11 @@ impl Continuity {
     }
 
     pub fn handle_connection(&mut self, connection_state: &Value, time: Instant, sink: &mut dyn EventSink) {
-        // The clock of a vehicle that was switched off may have stood still.
-        self.clock_reading = None;
         match connection_state.as_str() {
             Some("ONLINE") => (self.is_offline, self.is_offline_confirmed) = (false, false),
             Some("OFFLINE" | "HIBERNATING") => {
+                // The clock of a vehicle that is switched off may stand still.
+                self.clocks.clear();
                 self.end_silence(time, sink);
                 (self.is_offline, self.is_offline_confirmed) = (true, true);
             }
@@ -197,6 +173,8 @@ impl Continuity {
                 // A sender starts at 0 or 1.
                 if header_id > 1 {
                     sink.report_loss(0, previous.sent_after);
+                } else {
+                    self.clocks.remove(name);
                 }
                 ("vda5050.header_reset", json!({"topic": name, "previousHeaderId": previous_id, "headerId": header_id}))
             }

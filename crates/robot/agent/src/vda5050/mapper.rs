@@ -6,6 +6,7 @@ use std::time::Instant;
 use cbb_client::Event;
 use cbb_format::limits::{MAX_NAME_BYTES, MAX_PAYLOAD_BYTES};
 use cbb_format::{Citation, Name, Pose, Token};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::continuity::Continuity;
@@ -74,6 +75,12 @@ struct Vehicle {
     orders: VecDeque<(OrderKey, Option<Token>)>,
     /// The order that the last state reported, and the message that it was matched with.
     reported_order: Option<(OrderKey, Option<Token>)>,
+    alarms: Alarms,
+}
+
+/// What a vehicle last reported of the fields whose changes are events.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Alarms {
     errors: BTreeSet<String>,
     /// The emergency stop and the field violation, each as last reported.
     safety_state: [Value; 2],
@@ -114,7 +121,9 @@ impl Vehicle {
         }
         self.orders.push_back((key, token));
     }
+}
 
+impl Alarms {
     fn record_state_changes(&mut self, state: &Value, template: &Event<'_>, sink: &mut dyn EventSink) {
         let mut record_change = |event_type, payload: &str, urgent| {
             sink.record_event(&Event { event_type, payload: payload.as_bytes(), urgent, ..*template });
@@ -157,13 +166,13 @@ impl MessageMapper {
     }
 
     /// Lists the vehicles that a later run must expect, even if its options do not name them.
-    pub(super) fn list_continuities(&self) -> impl Iterator<Item = (&str, &Continuity)> {
+    pub(super) fn list_continuities(&self) -> impl Iterator<Item = (&str, &Continuity, &Alarms)> {
         let observed = self.vehicles.iter().filter(|(_, vehicle)| vehicle.is_observed);
-        observed.map(|(name, vehicle)| (name.as_str(), &vehicle.continuity))
+        observed.map(|(name, vehicle)| (name.as_str(), &vehicle.continuity, &vehicle.alarms))
     }
 
-    pub(super) fn restore_continuity(&mut self, vehicle: &str, continuity: Continuity) {
-        self.vehicles.insert(vehicle.into(), Vehicle { continuity, is_observed: true, ..Vehicle::default() });
+    pub(super) fn restore_continuity(&mut self, vehicle: &str, continuity: Continuity, alarms: Alarms) {
+        self.vehicles.insert(vehicle.into(), Vehicle { continuity, alarms, is_observed: true, ..Vehicle::default() });
     }
 
     /// Notes that the bridge misses all messages until its next subscription.
@@ -251,15 +260,17 @@ impl MessageMapper {
             vehicle.continuity.check_header_id(name, header_id, message.sent_after, event, sink);
         }
         let event = Event { event_type: &format!("vda5050.{name}"), pose: read_pose(&document), ..*event };
+        if matches!(name, "state" | "visualization")
+            && let Some(timestamp) = document["timestamp"].as_str().and_then(|text| text.parse().ok())
+        {
+            vehicle.continuity.check_timestamp(name, timestamp, message.received_at, sink);
+        }
         if name == "state" {
             let citation = order.and_then(|key| vehicle.match_order(key, sink)).map(Citation::from);
             vehicle.continuity.handle_state(message.received_at, sink);
-            if let Some(timestamp) = document["timestamp"].as_str().and_then(|text| text.parse().ok()) {
-                vehicle.continuity.check_timestamp(timestamp, message.received_at, sink);
-            }
             self.has_heard_state = true;
             let citation = sink.record_event(&Event { citations: citation.as_slice(), ..event }).map(Citation::from);
-            vehicle.record_state_changes(&document, &Event { citations: citation.as_slice(), ..event }, sink);
+            vehicle.alarms.record_state_changes(&document, &Event { citations: citation.as_slice(), ..event }, sink);
         } else {
             let token = sink.record_event(&event);
             order.filter(|_| name == "order").into_iter().for_each(|key| vehicle.add_order(key, token));

@@ -10,6 +10,7 @@ mod probe;
 mod subscriber;
 #[cfg(test)]
 mod tests;
+mod topic_clock;
 
 pub use mapper::{EventSink, MapError, MessageMapper, MqttMessage};
 pub use subscriber::{BridgeOptions, run_bridge};

@@ -254,7 +254,7 @@ fn reports_an_unreadable_state_as_a_loss() {
 fn reports_a_state_that_is_later_than_the_vehicles_earlier_ones() {
     // Each pair is the second of the arrival and that of the vehicle's clock.
     type Case<'a> = (&'a [(u64, &'a str)], &'a [&'a str]);
-    let cases: [Case<'_>; 8] = [
+    let cases: [Case<'_>; 12] = [
         (
             &[(0, "10.10"), (3, "11.10"), (20, "28.10"), (40, "48.10"), (50, "58.10")],
             &["loss count=0 since=1", "loss count=0 since=18", "loss count=0 since=38"],
@@ -266,12 +266,16 @@ fn reports_a_state_that_is_later_than_the_vehicles_earlier_ones() {
         (&[(0, "10.10"), (9, "10.10"), (19, "10.10")], &[]),
         (&[(0, "50.10"), (1, "10.10"), (2, "11.10")], &[]),
         (&[(0, "10.10"), (1, "OFFLINE"), (900, "11.10")], &[]),
+        (&[(0, "10.10"), (5, "ONLINE"), (5, "11.10")], &["loss count=0 since=1"]),
+        (&[(0, "10.00"), (1, "11.00"), (6, "11.00")], &["loss count=0 since=1"]),
+        (&[(0, "10.00"), (9, "10.00"), (19, "10.00")], &[]),
+        (&[(0, "10.00"), (1, "11.00"), (6, "11.00"), (37, "11.00"), (50, "11.00")], &["loss count=0 since=1"; 2]),
     ];
-    for (messages, expected) in cases {
+    for ((messages, expected), name) in cases.into_iter().flat_map(|case| [(case, "state"), (case, "visualization")]) {
         let mut fixture = Fixture::new(&[]);
         for &(elapsed_seconds, text) in messages {
-            let state = ("state", json!({"timestamp": format!("2027-01-08T14:02:{text}Z")}));
-            let (name, message) = if text == "OFFLINE" { create_connection(text) } else { state };
+            let state = (name, json!({"timestamp": format!("2027-01-08T14:02:{text}Z")}));
+            let (name, message) = if text.ends_with("LINE") { create_connection(text) } else { state };
             fixture.elapsed_seconds = elapsed_seconds;
             fixture.send_message(&format!("uagv/v2/acme/7/{name}"), &message.to_string(), false);
         }
@@ -308,5 +312,22 @@ fn known_issue_lasting_delay_counts_as_a_step_of_the_vehicles_clock() {
 fn carries_only_observed_vehicles_into_the_next_run() {
     let mut fixture = Fixture::new(&[create_state(0)]);
     ["acme/7", "acme/typo"].into_iter().for_each(|name| fixture.mapper.expect_vehicle(name, Instant::now()));
-    assert_eq!(Vec::from_iter(fixture.mapper.list_continuities().map(|(name, _)| name)), ["acme/7"]);
+    assert_eq!(Vec::from_iter(fixture.mapper.list_continuities().map(|(name, ..)| name)), ["acme/7"]);
+}
+
+#[test]
+fn records_only_the_alarms_that_changed_across_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_bridge = |stop: &str, errors: Value| {
+        let mut state = checkpoint::PersistentMapper::open(directory.path());
+        let mut fixture = Fixture { mapper: std::mem::take(&mut state.mapper), ..Fixture::new(&[]) };
+        let message = json!({"safetyState": {"eStop": stop}, "errors": errors});
+        fixture.send_message("uagv/v2/acme/7/state", &message.to_string(), false);
+        state.mapper = fixture.mapper;
+        fixture.output.lines
+    };
+    let collision = || json!([{"errorType": "collision"}]);
+    assert_eq!(run_bridge("MANUAL", collision()), ["state", "error cites=0 urgent", "safety cites=0 urgent"]);
+    assert_eq!(run_bridge("MANUAL", collision()), ["state"]);
+    assert_eq!(run_bridge("NONE", json!([])), ["state", "error_cleared cites=0", "safety cites=0"]);
 }
