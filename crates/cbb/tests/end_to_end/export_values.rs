@@ -158,3 +158,21 @@ async fn trace_names_the_observed_vehicle() {
     let stop = trace["traceEvents"].as_array().unwrap().iter().find(|event| event["name"] == "stop").unwrap();
     assert_eq!(stop["args"]["subjects"][0], "acme/7");
 }
+
+#[tokio::test]
+async fn tables_and_mcap_name_the_vehicle_of_an_observed_event() {
+    let cluster = start_with_robots("", &["bridge"]).await;
+    let vehicles = ["acme/7", "acme/8"];
+    for vehicle in vehicles {
+        record_event(&cluster, "bridge", json!({"type": "vda5050.safety", "observed": true, "subjects": [vehicle]}))
+            .await;
+    }
+    for command in ["query", "search"] {
+        let table = cluster.run(&format!("{command} {ALL_TIME} --type vda5050.safety")).await.assert_success().stdout;
+        assert!(vehicles.iter().all(|vehicle| table.contains(&format!("observed, about {vehicle}"))), "{table}");
+    }
+    export_messages(&cluster, "--type vda5050.safety").await;
+    let file = std::fs::read(cluster.get_path("events.mcap")).unwrap();
+    let messages = mcap::MessageStream::new(&file).unwrap();
+    assert_eq!(Vec::from_iter(messages.map(|it| it.unwrap().channel.metadata["cbb.subject"].clone())), vehicles);
+}

@@ -143,7 +143,13 @@ impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
                     if is_json_object(payload) { Encoding::Json } else { Encoding::Opaque }
                 }
             };
-            let key = (event.id().track, event.event_type(), encoding, list_labels(&event).map(|(_, is_set)| is_set));
+            let key = (
+                event.id().track,
+                event.event_type(),
+                get_vehicle(&event),
+                encoding,
+                list_labels(&event).map(|(_, is_set)| is_set),
+            );
             let channel_index = *channel_indexes.entry(key).or_insert_with(|| {
                 part.channels.push(self.describe_channel(&event, encoding, schema.map(|(_, schema)| &schema.channel)));
                 part.channels.len() - 1
@@ -250,11 +256,17 @@ impl<const IS_ROS2: bool> Encoder<IS_ROS2> {
         let (robot, event_type) = (event.robot(), event.event_type());
         let labels = list_labels(event).into_iter().filter(|(_, is_set)| *is_set).map(|(name, _)| (name, "true"));
         let metadata = [("cbb.robot", robot), ("cbb.type", event_type)].into_iter().chain(labels);
+        let metadata = metadata.chain(get_vehicle(event).map(|vehicle| ("cbb.subject", vehicle)));
         // A recording that was exported before has these keys, and they describe its earlier events.
         channel.metadata.retain(|key, _| !key.starts_with("cbb."));
         channel.metadata.extend(metadata.map(|(key, value)| (key.to_owned(), value.to_owned())));
         (self.format_topic(robot, event_type), channel)
     }
+}
+
+/// Returns the vehicle of a VDA 5050 bridge's event. Other subjects can be too many for a channel each.
+fn get_vehicle<'a>(event: &Event<'a>) -> Option<&'a str> {
+    event.subjects().next().filter(|_| event.event_type().starts_with("vda5050."))
 }
 
 /// Returns the channel metadata keys that qualify an event's authenticity, and whether each applies.

@@ -293,6 +293,9 @@ pub struct EventRow {
     /// Whether a bridge observed the event and matched its citations. Its subject signed neither.
     #[serde(default)]
     pub observed: bool,
+    /// Whom or what the event is about.
+    #[serde(default)]
+    pub subjects: Vec<String>,
     /// The lower bound of the true time.
     pub earliest: String,
     /// The upper bound of the true time.

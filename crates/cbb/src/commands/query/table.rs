@@ -59,6 +59,8 @@ struct TableEvent<'a, Citations> {
     note: Option<&'a str>,
     /// Whether each of [`FLAG_NOTES`] applies.
     flags: [bool; FLAG_NOTES.len()],
+    /// The first subject, which for an observed event is whom it is of.
+    subject: Option<&'a str>,
     citations: Citations,
     payload: Option<&'a [u8]>,
 }
@@ -110,6 +112,7 @@ impl EventTable {
                     event.after_revocation,
                     event.observed,
                 ],
+                subject: event.subjects.first().map(String::as_str),
                 citations,
                 payload: payload.as_deref(),
             };
@@ -148,6 +151,7 @@ impl EventTable {
                     event.is_after_revocation(),
                     event.header().flags.observed,
                 ],
+                subject: event.subjects().next(),
                 citations,
                 payload: payloads.read(&event)?,
             };
@@ -247,7 +251,7 @@ impl EventTable {
         rows.push_cell(|text| write!(text, "{}:{}", event.robot, event.sequence));
         rows.push_cell(|text| text.write_str(event.event_type));
         rows.push_cell(|text| text.write_str(event.zone.unwrap_or_default()));
-        rows.push_cell(|text| write_notes(event.note, event.flags, event.citations, text));
+        rows.push_cell(|text| write_notes(event.note, event.flags, event.subject, event.citations, text));
         rows.push_cell(|text| write_payload_preview(event.payload, text));
     }
 }
@@ -255,12 +259,16 @@ impl EventTable {
 fn write_notes<'a>(
     note: Option<&str>,
     flags @ [.., is_observed]: [bool; FLAG_NOTES.len()],
+    subject: Option<&str>,
     citations: impl ExactSizeIterator<Item = TableCitation<'a>>,
     text: &mut String,
 ) -> std::fmt::Result {
     let (start, unlisted_count) = (text.len(), citations.len().saturating_sub(MAX_LISTED_CITATIONS));
     for note in note.into_iter().chain(FLAG_NOTES.into_iter().zip(flags).filter(|flag| flag.1).map(|flag| flag.0)) {
         write!(text, "{note}, ")?;
+    }
+    if let Some(subject) = subject.filter(|_| is_observed) {
+        write!(text, "about {subject}, ")?;
     }
     for TableCitation { robot, sequence, status, delay } in citations.take(MAX_LISTED_CITATIONS) {
         let verb = if is_observed { "matched with" } else { "cites" };
