@@ -367,6 +367,6 @@ Ten were clean, including 401 and 404. Two failures are open:
 | Seed | Failure | What is known |
 |---|---|---|
 | 418 | One query left two citations `unchecked` | One node's syncs were failing |
-| 421 | A new chain has no `chain_restart` finding | A node was destroyed 80 ms after the chain began. From reading: with a leader, `Control::report_finding` syncs only the local outbox, and the chain's registration can be committed first |
+| 421 | A new chain has no `chain_restart` finding | A node was destroyed 80 ms after the chain began. [Fixed since](finding-lost-after-its-report.md) |
 
 A bundle now has parts only above 20,000 streamed entries, so these workloads rarely produce one.

@@ -153,7 +153,8 @@ impl ColdTier for Context {
 
     async fn handle_damage(&self, extent: &Extent, reason: String) -> DamageReport {
         self.intact_extents.lock().remove(&get_extent_id(extent));
-        self.report_repair(&extent.object, reason, self.repair_object(extent).await)
+        let result = self.repair_object(extent, &reason).await;
+        self.report_repair(&extent.object, reason, result)
     }
 
     async fn drop_destroyed_extents(&self, stream: StreamKey, sequences: SequenceRange) -> Result<(), StoreError> {

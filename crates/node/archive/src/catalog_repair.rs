@@ -117,14 +117,16 @@ impl Context {
                 Err(ArchiveError::Damaged { reason, .. }) => reason,
                 Err(error) => return Err(error),
             };
-            match self.read_entry(source, name).await {
+            let bytes = match self.read_entry(source, name).await {
                 Err(ArchiveError::Damaged { .. }) => return Ok(None),
-                result => self.objects.write_verified(path.clone(), result?.1).await?,
+                result => result?.1,
             };
             if path == original_path {
-                let repair = DamageReport { kind: DamageKind::RepairedArchive, path, reason, ranges: Vec::new() };
-                self.cluster.report_damage(report.insert(repair).clone());
+                let repair =
+                    DamageReport { kind: DamageKind::RepairedArchive, path: path.clone(), reason, ranges: Vec::new() };
+                self.cluster.record_damage(report.insert(repair).clone()).await;
             }
+            self.objects.write_verified(path, bytes).await?;
         }
         Ok(report)
     }

@@ -94,4 +94,7 @@ pub trait Cluster: Send + Sync {
 
     /// Reports damage in the shared archive.
     fn report_damage(&self, report: DamageReport);
+
+    /// Like `report_damage`, but waits for the finding's writes. It must precede a repair, which removes the evidence.
+    async fn record_damage(&self, report: DamageReport);
 }

@@ -83,7 +83,7 @@ impl Context {
         if !self.has_damage(extent, is_candidate).await? {
             return Ok(false);
         }
-        match self.repair_object(extent).await {
+        match self.repair_object(extent, "an extent fails verification").await {
             Err(ArchiveError::Damaged { .. }) => Ok(true),
             Err(error) => Err(error),
             // A recent repair may have verified only another extent of the object.

@@ -29,6 +29,14 @@ fn describe_damage(path: &str, reason: impl ToString) -> ArchiveError {
     ArchiveError::Damaged { path: path.to_owned(), reason: reason.to_string() }
 }
 
+fn describe_repair(path: &str, reason: &str, result: Result<(), ArchiveError>) -> DamageReport {
+    let (kind, reason) = match result {
+        Ok(()) => (DamageKind::RepairedArchive, format!("{reason}; the original bytes are recovered")),
+        Err(error) => (DamageKind::Archive, format!("{reason}; the repair failed: {error}")),
+    };
+    DamageReport { kind, path: path.to_owned(), reason, ranges: Vec::new() }
+}
+
 impl Context {
     /// Uploads the parity of the object at `path`, whose content is `bytes`, and returns its length.
     pub async fn write_parity(&self, path: &str, bytes: Chunks) -> Result<u64, ArchiveError> {
@@ -59,11 +67,7 @@ impl Context {
 
     /// Reports the damage of `object` that `reason` describes, with the `result` of its repair.
     pub fn report_repair(&self, object: &ObjectName, reason: String, result: Result<(), ArchiveError>) -> DamageReport {
-        let (kind, reason) = match result {
-            Ok(()) => (DamageKind::RepairedArchive, format!("{reason}; the original bytes are restored")),
-            Err(error) => (DamageKind::Archive, format!("{reason}; the repair failed: {error}")),
-        };
-        let report = DamageReport { kind, path: object.path.clone(), reason, ranges: Vec::new() };
+        let report = describe_repair(&object.path, &reason, result);
         self.cluster.report_damage(report.clone());
         report
     }
@@ -75,14 +79,14 @@ impl Context {
     }
 
     /// Makes reads of `extent` return its original bytes again. It fails with [`ArchiveError::Damaged`] only if it has
-    /// read every version of the object.
-    pub async fn repair_object(&self, extent: &Extent) -> Result<(), ArchiveError> {
+    /// read every version of the object. `reason` describes the damage.
+    pub async fn repair_object(&self, extent: &Extent, reason: &str) -> Result<(), ArchiveError> {
         let mut repairs = self.recent_repairs.lock().await;
         repairs.retain(|_, (completed_at, _)| completed_at.elapsed() < RESULT_LIFETIME);
         if let Some((_, result)) = repairs.get(&extent.object.path) {
             return result.clone();
         }
-        let result = self.restore_current_version(extent).await;
+        let result = self.restore_current_version(extent, reason).await;
         if result.is_ok() {
             self.objects.prefer_current_version(&extent.object);
         }
@@ -99,7 +103,13 @@ impl Context {
         Ok(original)
     }
 
-    async fn restore_current_version(&self, extent: &Extent) -> Result<(), ArchiveError> {
+    /// Records the damage that `reason` describes, and then replaces the object at `path` by its `original` bytes.
+    async fn rewrite_object(&self, path: &str, original: Bytes, reason: &str) -> Result<(), ArchiveError> {
+        self.cluster.record_damage(describe_repair(path, reason, Ok(()))).await;
+        self.objects.write_verified(path.to_owned(), original).await.map(drop)
+    }
+
+    async fn restore_current_version(&self, extent: &Extent, reason: &str) -> Result<(), ArchiveError> {
         let path = &extent.object.path;
         let (parity, listed) = (self.find_parity(path).await?, self.objects.list_noncurrent_versions(path).await?);
         // Why a version that may be intact was not read.
@@ -119,7 +129,7 @@ impl Context {
             let is_current = version.version.is_none();
             let reason = match self.apply_parity(extent, bytes.clone(), parity.clone()).await {
                 Ok(original) if is_current && original == bytes && !has_bad_sector => return Ok(()),
-                Ok(original) => return self.objects.write_verified(path.clone(), original).await.map(drop),
+                Ok(original) => return self.rewrite_object(path, original, reason).await,
                 Err(reason) => reason,
             };
             if has_bad_sector {
@@ -135,7 +145,7 @@ impl Context {
             // The parity is lost, or was computed from other bytes.
             Some((false, bytes)) => {
                 self.write_parity(path, bytes.clone().into()).await?;
-                self.objects.write_verified(path.clone(), bytes).await.map(drop)
+                self.rewrite_object(path, bytes, reason).await
             }
             None => Err(failure.or(damage).expect("the current version was tried")),
         }

@@ -9,7 +9,7 @@ use cbb_control_state::{Command, ControlState, FindingRecord, Outcome};
 use cbb_format::{Finding, FindingKind, NodeId, RobotId};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Peer;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -151,10 +151,11 @@ impl Control {
         });
         member.update_contacts();
         let control = Self { member, tasks };
+        // The damaged files are being rewritten, and the node may wait long for its first state.
+        control.report_damage();
         control.start_tasks();
         control.wait_for_version(1).await;
         control.member.update_contacts();
-        control.report_damage();
         Ok(control)
     }
 
@@ -285,14 +286,14 @@ impl Control {
         join_all(results).await
     }
 
-    /// Records `finding` unless it is known or over the quota. Returns when it is durable on this
-    /// node and, if there is no leader to commit it, on a reachable peer.
+    /// Records `finding` unless it is known or over the quota. Succeeds when it is durable on this node and on a
+    /// peer. Only then may the caller do anything after which the defect cannot be detected again.
     pub async fn report_finding(&self, finding: Finding) -> Result<(), ControlError> {
+        let report_id = finding.get_report_id();
         self.member.queue_finding(finding);
-        if !self.member.has_leader() {
-            self.member.replicate_findings().await;
-        }
-        self.member.sync_outbox().await
+        let (local_result, peer_result) =
+            join(self.member.sync_outbox(), self.member.replicate_finding(report_id)).await;
+        local_result.and(peer_result)
     }
 
     /// Returns the findings in this node's outbox, or those that concern `robot`.

@@ -16,6 +16,9 @@ pub enum ControlError {
     /// Too many commands are queued on this node. Retry later.
     #[error("the control plane is overloaded: {limit} commands are already queued on this node")]
     Overloaded { limit: usize },
+    /// A finding is only in this node's outbox, from which it is still offered to the peers.
+    #[error("no other node has stored the finding yet")]
+    UnreplicatedFinding,
     /// The node's disk failed.
     #[error("cannot access {path}: {reason}")]
     Storage { path: PathBuf, reason: String },

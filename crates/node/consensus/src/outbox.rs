@@ -168,9 +168,29 @@ impl Member {
             let unreplicated = outbox.findings.iter().filter(|(id, _)| !outbox.replicated_ids.contains(id));
             unreplicated.map(|(_, finding)| finding.clone()).take(MAX_FINDINGS_PER_MESSAGE).collect()
         };
-        if findings.is_empty() {
-            return;
+        if !findings.is_empty() {
+            self.send_findings(findings).await;
         }
+    }
+
+    /// Fails if the finding with `report_id` is pending, and no other member has stored it.
+    pub async fn replicate_finding(&self, report_id: FindingId) -> Result<(), ControlError> {
+        if let Some(finding) = self.find_single_copy(report_id) {
+            self.send_findings(vec![finding]).await;
+        }
+        match self.find_single_copy(report_id) {
+            Some(_) if self.get_state().nodes.count_members() > 1 => Err(ControlError::UnreplicatedFinding),
+            _ => Ok(()),
+        }
+    }
+
+    fn find_single_copy(&self, report_id: FindingId) -> Option<Finding> {
+        let (state, outbox) = (self.get_state(), self.outbox.lock());
+        let finding = outbox.findings.get(&report_id)?;
+        (!outbox.replicated_ids.contains(&report_id) && !state.findings.contains(finding)).then(|| finding.clone())
+    }
+
+    async fn send_findings(&self, findings: Vec<Finding>) {
         let mut peers = Vec::from_iter(self.get_state().nodes.iter_members().map(|node| node.id));
         peers.retain(|node| *node != self.id && self.liveness.has_heard_recently(*node));
         peers.sort_by_cached_key(|node| self.is_node_unwritable(*node));
@@ -221,7 +241,13 @@ impl Member {
                     Err(_) => self.replicate_findings().await,
                 }
             };
-            for ((_, removal), result) in pending.into_iter().zip(results) {
+            for ((command, removal), result) in pending.into_iter().zip(results) {
+                // Other pending findings can have used up the quota.
+                if let (Command::ReportFinding(finding), Ok(_)) = (&command, &result)
+                    && !self.get_state().findings.contains(finding)
+                {
+                    self.stats.findings_suppressed.fetch_add(1, Ordering::Relaxed);
+                }
                 if matches!(result, Ok(_) | Err(ControlError::Refused(_))) {
                     self.outbox.append(removal);
                 }

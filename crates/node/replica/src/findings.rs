@@ -71,14 +71,14 @@ impl Context {
         Finding { robot: Some(stream.robot), chain: Some(stream.chain), sequences, ..self.create_finding(kind, detail) }
     }
 
-    /// Makes `finding` durable in the outbox. Returns false if that failed.
+    /// Makes `finding` durable on two nodes. Returns false if that failed.
     pub async fn report_finding(&self, finding: Finding) -> bool {
         let id = finding.get_report_id();
         if self.reporter.reported.lock().contains(&id) {
             return true;
         }
         if let Err(error) = self.control.report_finding(finding).await {
-            tracing::error!(%error, finding = %id, "cannot record a finding");
+            tracing::warn!(%error, finding = %id, "a finding is not durable on two nodes");
             return false;
         }
         let mut reported = self.reporter.reported.lock();

@@ -4,7 +4,7 @@ use cbb_causality::{AnomalyCause, ClockPolicy, find_clock_anomalies};
 use cbb_format::{Summary, SummaryFlags};
 
 /// Compares each anchor of a stream with the one before it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ClockMonitor {
     /// The last record with an anchor, or the first record of a boot that has none yet.
     reference: Option<Summary>,

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::StitchError;
+use crate::clock::ClockMonitor;
 use crate::messages::{CompareDigests, Comparison, ListArrivals};
 use crate::pending::{Arrival, PendingCitations, Row, Target};
 use crate::stitcher::{CALL_TIMEOUT, Shared, is_stitched};
@@ -404,28 +405,54 @@ impl Shared {
                 if sequences.get_count() >= records.len().max(1) as u64 * MIN_BACKLOG_RECORD_ENTRIES {
                     self.file_digests(status.key, &records).await;
                 }
-                let anomalies = self.examine_records(status.key, sequences, &records, &policy, rows);
+                let (clock, anomalies) = self.find_anomalies(status.key, &records, &policy);
                 // The branches of a fork have different clocks.
                 let is_forked =
                     || self.store.list_streams(status.key.robot).iter().any(|it| it.key == status.key && it.is_forked);
                 for finding in anomalies.into_iter().filter(|_| !is_forked()) {
                     self.report_new_finding(state, finding).await?;
                 }
+                self.examine_records(status.key, sequences, &records, clock, rows);
                 tokio::task::consume_budget().await;
             }
         }
         Ok(true)
     }
 
-    /// Marks the part of `records` within `sequences` as examined, and returns their clock anomalies.
+    /// Returns the monitor of `stream` after `records`, and their clock anomalies. It marks nothing as examined.
+    fn find_anomalies(
+        &self,
+        stream: StreamKey,
+        records: &[RecordMetadata],
+        policy: &ClockPolicy,
+    ) -> (ClockMonitor, Vec<Finding>) {
+        let mut clock = {
+            let mut progress = self.progress.lock();
+            let source_index = progress.get_index(stream);
+            progress.sources[source_index as usize].clock.clone()
+        };
+        let observe = |RecordMetadata { summary, .. }: &RecordMetadata| {
+            let (cause, boot) = (clock.observe(summary, policy)?, summary.last.boot);
+            let detail =
+                format!("boot {boot}, seen at sequence {}: {}", summary.range.sequences.last, cause.describe());
+            Some(Finding {
+                discriminator: boot.into(),
+                ..self.create_finding(FindingKind::ClockAnomaly, stream, detail)
+            })
+        };
+        let findings = records.iter().filter_map(observe).collect();
+        (clock, findings)
+    }
+
+    /// Marks the part of `records` within `sequences` as examined. Their anomalies must have been reported.
     fn examine_records(
         &self,
         stream: StreamKey,
         sequences: SequenceRange,
         records: &[RecordMetadata],
-        policy: &ClockPolicy,
+        clock: ClockMonitor,
         rows: &mut Vec<Row>,
-    ) -> Vec<Finding> {
+    ) {
         self.counters.round_entry_count.fetch_add(sequences.get_count(), Ordering::Relaxed);
         let mut progress = self.progress.lock();
         progress.revision += 1;
@@ -433,7 +460,7 @@ impl Shared {
         let cache_capacity = self.options.max_cached_digests / (2 * progress.sources.len());
         let source = &mut progress.sources[source_index as usize];
         source.contested.remove(sequences);
-        let mut findings = Vec::new();
+        source.clock = clock;
         for record in records {
             let summary = &record.summary;
             let first_sequence = summary.range.sequences.first;
@@ -454,16 +481,6 @@ impl Shared {
             source.digests.insert(first_sequence, record.get_token_digests(), cache_capacity);
             source.head_boot = source.head_boot.max(summary.last.boot);
             summary.range.sequences.intersect(&sequences).into_iter().for_each(|range| source.add_examined(range));
-            if let Some(cause) = source.clock.observe(summary, policy) {
-                let boot = summary.last.boot;
-                let detail =
-                    format!("boot {boot}, seen at sequence {}: {}", summary.range.sequences.last, cause.describe());
-                findings.push(Finding {
-                    discriminator: boot.into(),
-                    ..self.create_finding(FindingKind::ClockAnomaly, stream, detail)
-                });
-            }
         }
-        findings
     }
 }

@@ -74,8 +74,8 @@ impl Disk {
         self.metadata_cache.insert(location, metadata, weight);
     }
 
-    /// Logs `report` and queues it. If nobody drains the queue, only the log and the counter have it.
-    pub fn report_damage(&self, report: DamageReport) {
+    /// Logs `report` and queues it, unless the queue is full.
+    pub fn publish_damage_report(&self, report: DamageReport) {
         tracing::error!(
             kind = ?report.kind, path = report.path, reason = report.reason,
             range_count = report.ranges.len(), "stored data is damaged"

@@ -17,6 +17,7 @@ mod cache;
 mod catalog;
 pub mod cold;
 mod config;
+mod damage_reports;
 mod digests;
 mod directory;
 mod disk;

@@ -257,7 +257,9 @@ impl Tables {
                 let job = move |disk: &Disk| {
                     let mut repair = Repair::new(disk, catalog);
                     edit(&mut repair)?;
-                    Ok((repair.finish()?, repair.catalog, repair.reports))
+                    let changed_streams = repair.finish()?;
+                    repair.reports.iter().for_each(|report| disk.save_damage_report(report));
+                    Ok((changed_streams, repair.catalog, repair.reports))
                 };
                 let result: Result<_, StoreError> = disk.run_read(job).await;
                 if let Err(error @ StoreError::DiskFailed { .. }) = &result {
@@ -268,7 +270,7 @@ impl Tables {
                 if !reports.is_empty() {
                     update.commit_damage().await;
                 }
-                reports.iter().for_each(|report| disk.report_damage(report.clone()));
+                reports.iter().for_each(|report| disk.publish_damage_report(report.clone()));
                 Ok(reports)
             })
             .await

@@ -258,3 +258,27 @@ async fn salvages_a_revoked_spool_beyond_the_quota_of_its_key() {
         cluster.run("robot salvage cart").await.assert_success();
     }
 }
+
+#[tokio::test]
+async fn node_without_a_peer_leaves_an_invalid_segment_with_its_robot() {
+    use cbb_protocol::robot::{NodeMessage, Refusal, RobotMessage};
+    let cluster = TestCluster::start().await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    robot.record_events(1, "original");
+    robot.edit_payload(3);
+    let (mut connection, segment) = (robot.connect(0).await, robot.build_segment(2, 3));
+    connection.upload(robot.genesis_segment.clone()).await.unwrap();
+    for index in 1..3 {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    connection.send_message(&RobotMessage::Segment { is_expedited: true }, Some(segment.clone())).await;
+    let answer = connection.read_answer().await;
+    assert!(matches!(answer, NodeMessage::Refused { refusal: Refusal::Unavailable { .. }, .. }), "{answer:?}");
+
+    cluster.nodes.start_node(1).await.unwrap();
+    assert!(matches!(connection.upload(segment).await, Err(Refusal::Invalid { .. })));
+    cluster.nodes.kill_node(0).await.unwrap();
+    std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(0)).unwrap();
+    cluster.run("cluster start --data-dir cluster").await.assert_success();
+    assert_eq!(list_finding_kinds(&cluster).await, ["invalid_segment"]);
+}

@@ -76,6 +76,7 @@ async fn scrub_rewrites_an_object_its_parity_or_an_entry_with_a_bad_sector() {
     let (platform, files) = (create_memory_platform(&MemoryFileSystem::default(), 1), Arc::<DamagedStore>::default());
     let (cluster, backend) =
         (SingleShard { expects_repairs: true, ..SingleShard::default() }, Backend::new_shared(files.clone(), ""));
+    let finding_lock = cluster.finding_lock.clone();
     let (store, archive) =
         open_node_in(cluster, platform, StoreConfig::new("/store"), backend, ArchiveOptions::default()).await;
     let chain = TestChain::generate(0, 1000);
@@ -85,7 +86,14 @@ async fn scrub_rewrites_an_object_its_parity_or_an_entry_with_a_bad_sector() {
     for prefix in ["objects", "parity", "catalog"] {
         let path = files.list(Some(&prefix.into())).try_next().await.unwrap().unwrap().location;
         *files.bad_path.lock() = Some(path.clone());
-        let damage = archive.scrub(|_| ()).await.unwrap().damage;
+        let (mut scrub, guard) = (std::pin::pin!(archive.scrub(|_| ())), finding_lock.lock().await);
+        // Parity is no recorded data, and has no finding.
+        if prefix != "parity" {
+            let result = tokio::time::timeout(std::time::Duration::from_secs(1), &mut scrub).await;
+            assert!(result.is_err() && files.bad_path.lock().is_some(), "{path} was repaired before its finding");
+        }
+        drop(guard);
+        let damage = scrub.await.unwrap().damage;
         let reports = Vec::from_iter(damage.iter().map(|report| (report.kind, report.path.as_str())));
         assert_eq!(
             (reports, files.bad_path.lock().clone()),

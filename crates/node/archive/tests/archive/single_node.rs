@@ -36,6 +36,8 @@ pub struct SingleShard {
     pub has_moved: Arc<OnceLock<()>>,
     /// The result of [`Cluster::list_restored_shards`].
     pub restored_shards: Option<Vec<ShardId>>,
+    /// No finding of damage becomes durable while this is locked.
+    pub finding_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[async_trait::async_trait]
@@ -101,6 +103,11 @@ impl Cluster for SingleShard {
     async fn report_losses(&self, sequences: StreamSequences) -> Result<(), ArchiveError> {
         self.losses.lock().extend(sequences);
         Ok(())
+    }
+
+    async fn record_damage(&self, report: DamageReport) {
+        let _finding_lock = self.finding_lock.lock().await;
+        self.report_damage(report);
     }
 
     fn report_damage(&self, report: DamageReport) {

@@ -70,7 +70,7 @@ async fn stale_node_reports_that_its_findings_are_incomplete() {
     let list = cluster.get_control(leader).list_findings(None).await;
     assert_eq!((list.recorded.len(), list.unreachable_nodes.len()), (1, 0));
     let list = cluster.get_control(stale).list_findings(None).await;
-    assert_eq!((list.recorded.len(), list.pending.len(), list.unreachable_nodes.len()), (0, 0, 2));
+    assert_eq!((list.recorded.len(), list.pending.len(), list.unreachable_nodes.len()), (0, 1, 2));
 }
 
 #[tokio::test(start_paused = true)]
@@ -96,7 +96,8 @@ async fn finding_without_a_majority_survives_the_disk_of_its_reporter() {
             cluster.isolate_node(1);
         }
         sleep_seconds(5).await;
-        cluster.get_control(1).report_finding(build_finding(FindingKind::Fork, 7, 0)).await.unwrap();
+        let result = cluster.get_control(1).report_finding(build_finding(FindingKind::Fork, 7, 0)).await;
+        assert_eq!(result.is_err(), is_isolated_at_first, "{result:?}");
         if is_isolated_at_first {
             cluster.heal_network();
             sleep_seconds(5).await;
@@ -106,5 +107,17 @@ async fn finding_without_a_majority_survives_the_disk_of_its_reporter() {
         sleep_seconds(15).await;
         let list = cluster.get_control(5).list_findings(None).await;
         assert_eq!(list.recorded.len(), 1, "is_isolated_at_first={is_isolated_at_first}: {list:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn finding_survives_a_reporter_that_is_destroyed_before_its_proposal() {
+    for role_index in 0..2 {
+        let mut cluster = Cluster::start(3, 3).await;
+        let reporter = cluster.get_roles()[role_index];
+        cluster.get_control(reporter).report_finding(build_finding(FindingKind::ChainRestart, 7, 0)).await.unwrap();
+        cluster.restart_with_disk(reporter, Default::default());
+        sleep_seconds(15).await;
+        assert_eq!(cluster.assert_convergence().await.findings.len(), 1, "role_index={role_index}");
     }
 }

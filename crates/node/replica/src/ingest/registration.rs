@@ -94,11 +94,11 @@ impl Context {
                 segment.record
             }
             Err(Err(Defect::Invalid { cause, is_signed })) => {
-                self.report_invalid_segment(robot, bytes, &cause, is_signed, submitted_by).await;
+                self.report_invalid_segment(robot, bytes, &cause, is_signed, submitted_by).await?;
                 return Err(Refusal::Invalid { cause });
             }
             Err(Err(Defect::UnknownKey(key_id))) => {
-                self.report_unknown_key(robot, bytes, key_id, submitted_by).await;
+                self.report_unknown_key(robot, bytes, key_id, submitted_by).await?;
                 return Err(defer(describe_unknown_key(key_id)));
             }
         };
@@ -170,9 +170,7 @@ impl Context {
                     detail.to_owned(),
                 )
             };
-            if !self.report_finding(finding).await {
-                return Err(self.create_unavailable_refusal("the node cannot record a finding".to_owned()));
-            }
+            self.require_finding(finding).await?;
         }
         let chain = Registration::Chain { robot, chain: stream.chain, has_genesis: sequences.first == 0 };
         let keys =
@@ -194,6 +192,14 @@ impl Context {
         Ok(())
     }
 
+    /// Reports `finding`, or returns the refusal that makes the sender repeat its segment.
+    async fn require_finding(&self, finding: Finding) -> Result<(), Refusal> {
+        match self.report_finding(finding).await {
+            true => Ok(()),
+            false => Err(self.create_unavailable_refusal("the node cannot store a finding on two nodes".to_owned())),
+        }
+    }
+
     async fn report_invalid_segment(
         self: &Arc<Self>,
         robot: RobotId,
@@ -201,7 +207,7 @@ impl Context {
         cause: &str,
         is_signed: bool,
         submitted_by: &str,
-    ) {
+    ) -> Result<(), Refusal> {
         let segment = Segment::parse(bytes.clone()).ok();
         let detail = match self.quarantine_segment(robot, bytes.clone()).await {
             Some(name) => format!("{cause}; node {} quarantined the segment as {name}", self.node_id),
@@ -217,13 +223,19 @@ impl Context {
             evidence: extract_evidence(bytes),
             ..self.create_finding(FindingKind::InvalidSegment, detail)
         };
-        self.report_finding(finding).await;
+        self.require_finding(finding).await
     }
 
     /// Reports a key that the confirmed registry lacks, unless a key entry that introduces it could still arrive.
-    async fn report_unknown_key(&self, robot: RobotId, bytes: &Bytes, key_id: KeyId, submitted_by: &str) {
+    async fn report_unknown_key(
+        &self,
+        robot: RobotId,
+        bytes: &Bytes,
+        key_id: KeyId,
+        submitted_by: &str,
+    ) -> Result<(), Refusal> {
         let Ok(segment) = Segment::parse(bytes.clone()) else {
-            return;
+            return Ok(());
         };
         if self.find_missing_sequences(robot, segment.chain, segment.sequences.first).is_empty() {
             let finding = Finding {
@@ -235,8 +247,9 @@ impl Context {
                     format!("a segment is sealed with key_id={key_id}, which is not registered"),
                 )
             };
-            self.report_finding(finding).await;
+            self.require_finding(finding).await?;
         }
+        Ok(())
     }
 }
 

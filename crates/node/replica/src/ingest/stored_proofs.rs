@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cbb_control_state::ControlState;
 use cbb_format::{RobotId, SequenceRange, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags};
+use cbb_protocol::robot::Refusal;
 use cbb_storage::{StoreError, StreamStatus};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -74,7 +75,7 @@ impl Context {
     }
 
     /// Verifies each proof again, so a stored record proves no more than the same upload would.
-    async fn register_stored_proofs(self: &Arc<Self>, robot: RobotId) -> Result<(), StoreError> {
+    async fn register_stored_proofs(self: &Arc<Self>, robot: RobotId) -> Result<(), String> {
         if self.control.get_state().robots.get(robot).is_none_or(|robot| robot.is_recorder) {
             return Ok(());
         }
@@ -82,7 +83,7 @@ impl Context {
         for stream in self.store.list_streams(robot) {
             match self.read_proofs(&stream).await {
                 Ok(records) => proofs.push(records),
-                Err(error) => result = Err(error),
+                Err(error) => result = Err(error.to_string()),
             }
         }
         proofs.sort_by_key(|records| records.first().map(|record| record.get_summary().received_at));
@@ -92,6 +93,9 @@ impl Context {
                 segment.record = record;
                 if let Err(refusal) = self.register_segment(&segment, &format!("node {}", self.node_id)).await {
                     tracing::debug!(?refusal, %robot, "cannot register what a stored record proves");
+                    if let Refusal::Unavailable { cause, .. } = refusal {
+                        result = Err(cause);
+                    }
                 }
             }
         }

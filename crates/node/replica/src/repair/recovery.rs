@@ -65,6 +65,7 @@ impl RecoveryState {
 pub(super) fn start(context: &Arc<Context>) {
     context.tasks.spawn(confirm_version(context.clone()));
     context.tasks.spawn(handle_damage(context.clone()));
+    context.tasks.spawn(record_earlier_damage(context.clone()));
     context.spawn_transfers(recover_shards(context.clone()));
 }
 
@@ -91,13 +92,24 @@ async fn handle_damage(context: Arc<Context>) {
         }
         context.repair.needs_recovery.notify_one();
         context.tasks.spawn(confirm_version(context.clone()));
-        let detail = format!("node {} found damage in {}: {}", context.node_id, report.path, report.reason);
-        let discriminator = cbb_format::codec::compute_checksum(detail.as_bytes()).into();
-        let finding = Finding { discriminator, ..context.create_finding(FindingKind::StorageDamage, detail) };
-        let task_context = context.clone();
-        context.tasks.spawn(async move {
-            task_context.report_finding(finding).await;
-        });
+        context.tasks.spawn(record_damage(context.clone(), report));
+    }
+}
+
+/// Records the reports that an earlier process has left.
+async fn record_earlier_damage(context: Arc<Context>) {
+    for report in context.store.list_unacknowledged_damage().await {
+        context.tasks.spawn(record_damage(context.clone(), report));
+    }
+}
+
+/// Turns `report` into a finding. If that fails, the store keeps the report for the next start.
+async fn record_damage(context: Arc<Context>, report: cbb_storage::DamageReport) {
+    let detail = format!("node {} found damage in {}: {}", context.node_id, report.path, report.reason);
+    let discriminator = cbb_format::codec::compute_checksum(detail.as_bytes()).into();
+    let finding = Finding { discriminator, ..context.create_finding(FindingKind::StorageDamage, detail) };
+    if context.report_finding(finding).await {
+        context.store.acknowledge_damage(&report).await;
     }
 }
 

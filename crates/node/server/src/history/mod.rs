@@ -23,7 +23,7 @@ use cbb_format::{
     Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval,
     Timestamp,
 };
-use cbb_platform::Platform;
+use cbb_platform::{Clock, Platform};
 use cbb_storage::{DamageReport, Store};
 pub use expired_copies::{ExpiryMatch, match_expired_entries};
 pub use hold_check::list_expired_robots;
@@ -54,7 +54,8 @@ impl History {
         store: &Store,
     ) -> Result<Self, ArchiveError> {
         let fleet = control.get_state().fleet.clone();
-        let cluster = Arc::new(NodeCluster { control: control.clone(), node: OnceLock::new() });
+        let cluster =
+            Arc::new(NodeCluster { control: control.clone(), clock: platform.clock.clone(), node: OnceLock::new() });
         let (backend, states) = (config.archive.create_backend(&config.data_directory, fleet.id)?, control.subscribe());
         let get_archive_id = move || states.borrow().archive_id;
         let objects = EncryptedObjects::new(platform.clone(), backend.clone(), &fleet.secret_seed, get_archive_id);
@@ -85,10 +86,21 @@ pub(crate) fn connect_node(node: &Arc<Node>) {
 
 struct NodeCluster {
     control: Control,
+    clock: Arc<dyn Clock>,
     node: OnceLock<Weak<Node>>,
 }
 
 impl NodeCluster {
+    /// Logs `report`, and returns its finding.
+    fn create_damage_finding(&self, report: &DamageReport) -> Finding {
+        let detail = format!("{} in the archive is damaged: {}", report.path, report.reason);
+        tracing::error!(detail, "the archive is damaged");
+        Finding {
+            discriminator: (report.kind as u64) << 32 | u64::from(compute_checksum(report.path.as_bytes())),
+            ..Finding::new(FindingKind::StorageDamage, self.control.get_node_id(), self.clock.get_wall_time(), detail)
+        }
+    }
+
     fn get_node(&self) -> Result<Arc<Node>, String> {
         (self.node.get().and_then(Weak::upgrade)).ok_or_else(|| "the node is starting or stopping".into())
     }
@@ -213,15 +225,16 @@ impl Cluster for NodeCluster {
     }
 
     fn report_damage(&self, report: DamageReport) {
-        let detail = format!("{} in the archive is damaged: {}", report.path, report.reason);
-        tracing::error!(detail, "the archive is damaged");
+        let (finding, control) = (self.create_damage_finding(&report), self.control.clone());
         let Ok(node) = self.get_node() else { return };
-        let finding = Finding {
-            discriminator: (report.kind as u64) << 32 | u64::from(compute_checksum(report.path.as_bytes())),
-            ..Finding::new(FindingKind::StorageDamage, node.id, node.get_wall_time(), detail)
-        };
-        let control = self.control.clone();
         node.tasks.spawn(async move { drop(control.report_finding(finding).await) });
+    }
+
+    async fn record_damage(&self, report: DamageReport) {
+        // Reads need the repair also on a node without a peer.
+        if let Err(error) = self.control.report_finding(self.create_damage_finding(&report)).await {
+            tracing::warn!(%error, path = report.path, "repairing damage whose finding is not durable on two nodes");
+        }
     }
 }
 

@@ -341,3 +341,19 @@ async fn ranges_that_no_index_has_are_dropped_after_a_start_and_by_a_scrub() {
         assert_complete(&store, &chains).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn damage_report_survives_a_power_cut_until_it_is_acknowledged() {
+    let (disk, chains) = create_filled_disk().await;
+    let store = open_store(&disk).await;
+    assert_eq!(store.list_unacknowledged_damage().await, []);
+    disk.flip_bit(&list_files(&disk, "data")[3].0, 1000);
+    read_stream(&store, &chains[0].stream).await.unwrap_err();
+    let report = store.take_damage_reports().try_recv().unwrap();
+
+    let store = open_store(&disk.cut_power(1)).await;
+    let expected = cbb_storage::DamageReport { ranges: Vec::new(), ..report.clone() };
+    assert_eq!(store.list_unacknowledged_damage().await, [expected]);
+    store.acknowledge_damage(&report).await;
+    assert_eq!(store.list_unacknowledged_damage().await, []);
+}
