@@ -15,6 +15,7 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::direct_upload::upload_directly;
 use crate::identity::get_marker_path;
@@ -25,6 +26,8 @@ use crate::{ArchiveError, Backend};
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Below the timeout of a query's call to a replica, so that the cause reaches the query.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// Replaces [`READ_TIMEOUT`] once the whole store has been silent that long, because one query makes many reads in turn.
+const OUTAGE_READ_TIMEOUT: Duration = Duration::from_millis(250);
 /// For the identity marker, which every write, deletion and listing reads first.
 const MARKER_TIMEOUT: Duration = Duration::from_secs(15);
 /// A read of a hung mount blocks its thread, also after its timeout.
@@ -78,6 +81,8 @@ pub(crate) struct Objects {
     /// The versions that could not be read, so that reads go to the current one. A repair makes that intact.
     superseded_versions: Mutex<BTreeSet<ObjectName>>,
     marker_permits: Arc<Semaphore>,
+    /// The start of the first read of the marker since the last reply. That read is repeated every few seconds.
+    silence_start: Mutex<Option<Instant>>,
     /// Grows with each step of a pass, an import or a scrub.
     pub progress_count: AtomicU64,
 }
@@ -94,6 +99,7 @@ impl Objects {
             injected_read_delay,
             superseded_versions: Mutex::default(),
             marker_permits: Semaphore::new(MAX_BLOCKED_MARKER_READS).into(),
+            silence_start: Mutex::default(),
             progress_count: AtomicU64::default(),
         }
     }
@@ -110,7 +116,9 @@ impl Objects {
             return Err(ArchiveError::Identity(reason.into()));
         }
         let path = get_marker_path(archive_id);
-        let result = tokio::time::timeout(MARKER_TIMEOUT, self.read_marker(&path)).await;
+        self.silence_start.lock().get_or_insert_with(Instant::now);
+        let read = self.read_marker(&path).inspect(|_| *self.silence_start.lock() = None);
+        let result = tokio::time::timeout(MARKER_TIMEOUT, read).await;
         match result.map_err(|_| describe_failure("read", &path, format!("no reply in {MARKER_TIMEOUT:?}")))? {
             Ok(()) => Ok(()),
             Err(Error::NotFound { .. }) => {
@@ -285,8 +293,10 @@ impl Objects {
                 _ => ColdError::Unavailable(describe(reason)),
             })
         };
-        (tokio::time::timeout(READ_TIMEOUT, read_twice).await)
-            .unwrap_or_else(|_| Err(ColdError::Unavailable(describe(format!("no reply in {READ_TIMEOUT:?}")))))
+        let is_hung = self.silence_start.lock().is_some_and(|start| start.elapsed() >= READ_TIMEOUT);
+        let timeout = if is_hung { OUTAGE_READ_TIMEOUT } else { READ_TIMEOUT };
+        (tokio::time::timeout(timeout, read_twice.inspect(|_| *self.silence_start.lock() = None)).await)
+            .unwrap_or_else(|_| Err(ColdError::Unavailable(describe(format!("no reply in {timeout:?}")))))
     }
 
     /// Reads all of exactly the version `object`, and returns whether it had a bad sector. A missing one counts as damaged.
@@ -441,5 +451,32 @@ impl Objects {
             Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(describe_failure("delete", path, error)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_fail_quickly_only_while_the_store_is_silent() {
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let set_delay = |seconds| store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(seconds));
+        let objects = Objects::new(Backend::new_shared(store.clone(), "fleet"), || Some(1), Duration::ZERO);
+        objects.write_identity_marker(1).await.unwrap();
+        let object = objects.upload("object".into(), "data".into()).await.unwrap();
+
+        set_delay(900);
+        objects.check_location().await.unwrap_err();
+        let start = Instant::now();
+        assert!(matches!(objects.read_range(&object, 0..4).await, Err(ColdError::Unavailable(_))));
+        assert!(start.elapsed() < HEDGE_DELAY);
+
+        set_delay(5);
+        objects.check_location().await.unwrap();
+        assert_eq!(objects.read_range(&object, 0..4).await.unwrap(), "data");
     }
 }
