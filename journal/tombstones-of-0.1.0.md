@@ -1,6 +1,6 @@
-# Tombstones of 0.1.0 make later windows `expired`
+# Tombstones of 0.1.0 made later windows `expired`
 
-**Found by** an independent test of leads from a review of the code, by a model. **Not fixed.**
+**Found by** an independent test of leads from a review of the code, by a model.
 
 **Symptom.** A robot shut down cleanly, and release 0.1.0 deleted all its entries. It is `expired` from then until its next start, also
 in windows that begin after the deleted entries were received.
@@ -15,6 +15,8 @@ in windows that begin after the deleted entries were received.
 | Prove it from the log's last leaf | The leaf and its seal show when the entries ended, but neither has the last entry's type |
 | End the span at the tombstone's receipt, and call the rest `unclean_restart` | It blames a robot that shut down cleanly |
 
-The evidence is gone, and retention is why, so the answer stays incomplete with that reason. No window is falsely covered.
+**Fix.** The evidence is gone, so such a window cannot be covered. But the tombstone's times show that nothing of it was deleted, so it is
+`not_sealed`, like the span of a wiped spool, and `hold create` does not warn. The record attests that in `hole_causes`. A window that is
+older than the rule for other types stays `expired`.
 
-**Test.** `known_issue_tombstone_of_0_1_0_makes_a_later_window_expired`.
+**Test.** `tombstone_of_0_1_0_makes_no_later_window_expired`.

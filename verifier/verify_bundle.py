@@ -783,6 +783,8 @@ class RobotRecord(JsonObject):
     fixed_locations: list[FixedLocation] = []
     enrolled_chains: list[Bytes32] = []
     expired_payloads: list[tuple[Bytes32, U64, U64]] = []
+    expired_spans: list[tuple[Bytes32, U64, I64, I64]] = []
+    hole_causes: list[Defect] = []
 
 
 class PresenceRecord(JsonObject):
@@ -1345,12 +1347,18 @@ def find_chain_start(robot: Robot, chain: bytes, version: int) -> ChainStart:
         return ChainStart() if has_run else ChainStart(1, time)
     heads = (decode_genesis(entry.payload or b"")[3] for entry in entries if entry.sequence == 0)
     head = next(heads, b"")
-    trunks = get_sealed_branches(robot, head[:32])
-    if head[:32] not in chains[:index] or not trunks:
+    if head[:32] not in chains[:index]:
         return ChainStart()
-    end, fork = int.from_bytes(head[32:40], "little") + 1, find_fork_sequence(robot, head[:32])
-    earlier = [e for e in trunks[0].entries if e.sequence < min(end, end if fork is None else fork)]
-    return ChainStart(0, earlier[-1].time.earliest) if earlier else ChainStart()
+    start = find_trunk_time(robot, head[:32], int.from_bytes(head[32:40], "little") + 1)
+    return ChainStart() if start is None else ChainStart(0, start)
+
+
+def find_trunk_time(robot: Robot, chain: bytes, sequence: int) -> int | None:
+    """Return the `earliest` of the trunk's last entry before `sequence` and before any fork."""
+    trunks, fork = get_sealed_branches(robot, chain)[:1], find_fork_sequence(robot, chain)
+    end = sequence if fork is None else min(sequence, fork)
+    earlier = [entry for trunk in trunks for entry in trunk.entries if entry.sequence < end]
+    return earlier[-1].time.earliest if earlier else None
 
 
 def find_entries_after_clock_jumps(boots: list[Boot]) -> set[Entry]:
@@ -1515,6 +1523,11 @@ def find_cause(robot: Robot, chain: bytes, first: int, last: int, default: str) 
         for defect in robot.record.defects
         if defect.chain == chain and defect.first_sequence <= last and first <= defect.last_sequence
     }
+    if "expired" in reasons and "replicas_unavailable" not in reasons:
+        for cause in robot.record.hole_causes:
+            is_inside = cause.first_sequence <= first and last <= cause.last_sequence
+            if cause.chain == chain and is_inside and find_fork_sequence(robot, chain) is None:
+                return cause.reason
     causes = ("recorder_loss", "replicas_unavailable", "expired", "gap", "time_unknown")
     return next((reason for reason in causes if reason in reasons), default)
 
@@ -2149,8 +2162,23 @@ def find_hole_cause(robot: Robot, hole: Hole) -> str:
     return find_cause(robot, robot.record.chains[0].id, first, last, default)
 
 
+def find_expiries_outside_trunks(robot: Robot) -> Iterator[MissingSpan]:
+    """Yield what has expired of revoked keys, salvaged tails and replaced chains."""
+    for chain, sequence, start, end in robot.record.expired_spans:
+        time = find_trunk_time(robot, chain, sequence)
+        yield MissingSpan(Interval(start if time is None else max(start, time), end), "expired")
+    for chain, first, last in robot.record.expired_payloads:
+        for branch in robot.branches:
+            if branch.chain == chain and branch.entry_class != SEALED:
+                times = [entry.time for entry in branch.entries if first <= entry.sequence <= last]
+                if times:
+                    yield MissingSpan(Interval(times[0].earliest, times[-1].latest), "expired")
+
+
 def assess_robot(robot: Robot, header: Header) -> None:
     """Apply steps 2 to 4 to `robot`."""
+    if header.version < 3:
+        robot.record.hole_causes = []
     link_entries(robot, header.version)
     robot.ordered_chains = order_chains(robot, header.version)
     attach_anchors(robot, header)
@@ -2175,6 +2203,8 @@ def assess_robot(robot: Robot, header: Header) -> None:
             if silences
         ]
         robot.missing_spans = clip_spans(holes, site_windows) or clip_spans(spans, site_windows)
+        if header.version >= 3:
+            robot.missing_spans += clip_spans([*find_expiries_outside_trunks(robot)], site_windows)
         if not robot.state.is_available and (header.version >= 3 or not robot.missing_spans):
             robot.is_coverage_withdrawn, reason = header.version < 3, "replicas_unavailable"
             robot.missing_spans = [span for span in robot.missing_spans if span.reason != reason]

@@ -93,6 +93,8 @@ pub struct ChainStatus {
     pub defects: Vec<Defect>,
     /// The entries that are present without their payloads, which have expired.
     pub expired_payloads: Vec<RangeInclusive<u64>>,
+    /// The cause, as far as the window is concerned, of a hole that has expired entries and lies within these sequences.
+    pub hole_causes: Vec<Defect>,
 }
 
 /// A part of the window in which entries may be missing.
@@ -235,6 +237,16 @@ impl ChainStatus {
                     && sequences.start() <= defect.sequences.end()
             })
         };
+        let contains_hole =
+            |it: &&Defect| it.sequences.start() <= sequences.start() && sequences.end() <= it.sequences.end();
+        if let Some(cause) = self.hole_causes.iter().find(contains_hole)
+            && is_affected(Reason::Expired)
+            && !is_affected(Reason::ReplicasUnavailable)
+            // Tombstones show nothing about another branch.
+            && self.defects.iter().all(|defect| defect.reason != Reason::Fork)
+        {
+            return cause.reason;
+        }
         // The recorder's own causes come first, so that a robot is never blamed for them.
         [Reason::RecorderLoss, Reason::ReplicasUnavailable, Reason::Expired, Reason::Gap, Reason::TimeUnknown]
             .into_iter()

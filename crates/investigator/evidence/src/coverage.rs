@@ -11,7 +11,7 @@ use crate::chain::{Branch, find_entry};
 use crate::fork_expiry::list_expired_spans;
 use crate::location::Locator;
 use crate::location_version_1::{is_selected_by_entries, is_selected_by_seals, read_silence};
-use crate::{BundleVersion, DecodedRobot, EvidenceError, EvidenceHeader, Incomplete, LastPose};
+use crate::{BundleVersion, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, Incomplete, LastPose};
 
 /// The outcome for a robot that the selection must account for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,6 +70,9 @@ pub(crate) fn assess_coverage(
             .assess_presence(presence)
             .map_err(|reason| EvidenceError::InvalidPresence { robot: robot.record.name.clone(), reason })?,
     }
+    if header.version >= BundleVersion::V3 {
+        assessor.add_expiries_outside_trunks();
+    }
     if !robot.is_available {
         assessor.add_unavailable_window();
     }
@@ -100,6 +103,29 @@ impl Assessor<'_> {
         let parts = Vec::from_iter(self.coverage.missing.extract_if(.., |span| span.reason == reason));
         let last_zone = parts.into_iter().find_map(|span| span.last_zone).unwrap_or_default();
         self.add_missing_span(MissingSpan { reason, span: self.window, previous_index: None }, &last_zone);
+    }
+
+    /// Adds what has expired of revoked keys, salvaged tails and replaced chains, whose events a query would list.
+    fn add_expiries_outside_trunks(&mut self) {
+        let (robot, mut spans) = (self.robot, Vec::new());
+        for &(chain, sequence, from, to) in &robot.record.expired_spans {
+            let earliest = robot.find_trunk_time(chain, sequence).unwrap_or(from);
+            spans.push((Window { from: from.max(earliest), to }, ""));
+        }
+        for branch in robot.branches.iter().filter(|branch| branch.class != StreamClass::Sealed) {
+            for &(_, first, last) in robot.record.expired_payloads.iter().filter(|it| it.0 == branch.chain) {
+                let start = branch.entries.partition_point(|entry| entry.sequence < first);
+                let end = branch.entries.partition_point(|entry| entry.sequence <= last);
+                if start < end {
+                    let times = &branch.timeline.times;
+                    let span = Window { from: times[start].interval.earliest, to: times[end - 1].interval.latest };
+                    spans.push((span, robot.get_entry(branch.locations[start]).zone()));
+                }
+            }
+        }
+        for (span, last_zone) in spans {
+            self.add_missing_span(MissingSpan { reason: Reason::Expired, span, previous_index: None }, last_zone);
+        }
     }
 
     /// Makes one row of the spans that report the same loss. A lasting `overflow` is declared before each
@@ -252,10 +278,13 @@ impl Assessor<'_> {
     fn get_chain_status(&self, chain_index: usize) -> ChainStatus {
         let record = &self.robot.record;
         let chain = self.robot.ordered_chains.get(chain_index);
-        let defects = record.defects.iter().filter(|defect| chain.is_some_and(|chain| chain.id == defect.chain));
-        let mut defects: Vec<Defect> = defects
-            .map(|defect| Defect { reason: defect.reason, sequences: defect.first_sequence..=defect.last_sequence })
-            .collect();
+        let select_defects = |records: &[DefectRecord]| {
+            let records = records.iter().filter(|it| chain.is_some_and(|chain| chain.id == it.chain));
+            Vec::from_iter(
+                records.map(|it| Defect { reason: it.reason, sequences: it.first_sequence..=it.last_sequence }),
+            )
+        };
+        let mut defects = select_defects(&record.defects);
         let loaded_fork = chain.and_then(|chain| self.robot.find_fork(chain.id));
         defects.extend(loaded_fork.map(|sequence| Defect { reason: Reason::Fork, sequences: sequence..=sequence }));
         let expired_payloads = if self.header.version < BundleVersion::V3 {
@@ -266,6 +295,11 @@ impl Assessor<'_> {
         };
         ChainStatus {
             expired_payloads,
+            hole_causes: select_defects(if self.header.version < BundleVersion::V3 {
+                &[]
+            } else {
+                &record.hole_causes
+            }),
             started_at: chain.filter(|_| chain_index > 0).map_or(i64::MIN, |chain| chain.registered_at),
             earliest_event_time: chain.map_or(i64::MIN, |chain| self.robot.get_chain_start(self.header, chain.id).time),
             loss_policy: (self.header.version >= BundleVersion::V3).then(|| record.get_clock_policy(self.header)),

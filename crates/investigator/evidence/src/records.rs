@@ -93,6 +93,13 @@ pub struct RobotRecord {
     /// For each branch: its chain, and the first and the last entry of the selection whose payload has expired.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub expired_payloads: Vec<(ChainId, u64, u64)>,
+    /// The parts of the window with deleted entries that leave no hole in a trunk: a chain, a sequence whose
+    /// predecessors in the trunk bound the start, and the times of both ends.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub expired_spans: Vec<(ChainId, u64, i64, i64)>,
+    /// As [`cbb_causality::ChainStatus::hole_causes`], for all chains.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hole_causes: Vec<DefectRecord>,
 }
 
 impl RobotRecord {

@@ -70,6 +70,8 @@ impl RobotRecord {
                 .map(|chain| chain.id)
                 .collect(),
             expired_payloads: Vec::new(),
+            expired_spans: Vec::new(),
+            hole_causes: Vec::new(),
             fixed_locations: state.get_fixed_locations(robot.id).to_vec(),
             defects: state
                 .findings

@@ -60,16 +60,19 @@ impl DecodedRobot {
         }
         let find_time = |(_, head): (ChainId, ChainHead)| {
             self.ordered_chains[..index].iter().find(|it| it.id == head.chain)?;
-            // An entry after a fork can be on another branch than the head.
-            let forks = self.record.defects.iter().filter(|it| (it.chain, it.reason) == (head.chain, Reason::Fork));
-            let forks = forks.map(|defect| defect.first_sequence).chain(self.find_fork(head.chain));
-            let end = forks.fold(head.sequence.saturating_add(1), u64::min);
-            let trunk = self.list_sealed_branches(head.chain).next()?;
-            let last = trunk.entries.partition_point(|entry| entry.sequence < end).checked_sub(1)?;
-            Some(trunk.timeline.times.get(last)?.interval.earliest)
+            self.find_trunk_time(head.chain, head.sequence.saturating_add(1))
         };
         let time = self.iter_predecessors().find(|(id, _)| *id == chain).and_then(find_time);
         time.map_or(ChainStart::UNKNOWN, |time| ChainStart { boot: 0, time })
+    }
+
+    /// Returns the lower time bound of the last loaded sealed entry of `chain` that precedes `sequence` on every branch.
+    pub(crate) fn find_trunk_time(&self, chain: ChainId, sequence: u64) -> Option<i64> {
+        let forks = self.record.defects.iter().filter(|it| (it.chain, it.reason) == (chain, Reason::Fork));
+        let end = forks.map(|defect| defect.first_sequence).chain(self.find_fork(chain)).fold(sequence, u64::min);
+        let trunk = self.list_sealed_branches(chain).next()?;
+        let last = trunk.entries.partition_point(|entry| entry.sequence < end).checked_sub(1)?;
+        Some(trunk.timeline.times.get(last)?.interval.earliest)
     }
 
     /// Returns whether `chain` was replaced before `window`, or has never been the robot's current one.

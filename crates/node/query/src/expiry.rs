@@ -1,7 +1,101 @@
 //! Turns what retention left of a robot's records into the defects that make it `expired`.
 
-use cbb_evidence::{DefectRecord, Reason};
-use cbb_format::{SequenceRange, SequenceSet, StoredRecord, Summary, SummaryFlags};
+use cbb_causality::{ClockPolicy, Interval, TimeBasis, Window, estimate_end_times};
+use cbb_evidence::{DefectRecord, Reason, RobotRecord};
+use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags};
+use cbb_storage::StreamStatus;
+use serde::{Deserialize, Serialize};
+
+use crate::messages::Scope;
+
+/// What the times of one stream's tombstones show about a window. An evaluation has only their sequences.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WindowExpiry {
+    /// The part of the window that each tombstone overlaps, with its first sequence if no anchor dates that.
+    spans: Vec<(Option<u64>, Window)>,
+    /// The entries that the replica holds, or that are not in the window.
+    accounted: SequenceSet,
+    /// The end of a hole whose entries all precede the window. Release 0.1.0 also deleted the entry that ends a boot.
+    earlier_hole_end: Option<u64>,
+}
+
+impl WindowExpiry {
+    /// Examines the `summaries` of the stream with `status` around the window. Returns `None` if none is a tombstone.
+    pub(crate) fn find(
+        summaries: &[&Summary],
+        status: &StreamStatus,
+        scope: &Scope,
+        policy: &ClockPolicy,
+    ) -> Option<Self> {
+        let is_tombstone = |summary: &Summary| summary.flags.intersects(SummaryFlags::EXPIRED);
+        summaries.iter().find(|summary| is_tombstone(summary))?;
+        let is_linear = !status.is_forked
+            && summaries.is_sorted_by(|left, right| left.range.sequences.last < right.range.sequences.first);
+        let runs = summaries.chunk_by(|_, _| is_linear);
+        let times = runs.flat_map(|run| estimate_end_times(run.iter().copied(), policy));
+        let (window, held) = (scope.window, SequenceSet::from_iter(status.ranges.iter().map(|it| it.sequences)));
+        let mut expiry = Self { accounted: held.clone(), ..Self::default() };
+        for (index, [start, end]) in times.enumerate().filter(|(index, _)| is_tombstone(summaries[*index])) {
+            let (summary, SequenceRange { first, last }) = (summaries[index], summaries[index].range.sequences);
+            let (from, to) = (start.interval.earliest, end.interval.latest);
+            if Interval::new(from, to).overlaps(window) {
+                let sequence = (start.basis == TimeBasis::Unanchored).then_some(first);
+                expiry.spans.push((sequence, Window { from: from.max(window.from), to: to.min(window.to) }));
+            }
+            if is_linear && start.interval.is_before(window) {
+                expiry.accounted.insert(SequenceRange::new(0, first));
+            }
+            let later = SequenceRange::new(last + 1, SequenceRange::ALL.last);
+            if is_linear && end.interval.is_after(window) {
+                expiry.accounted.insert(later);
+            }
+            if is_linear && end.interval.is_before(window) && window.from >= scope.retention_cutoff {
+                match summaries.get(index + 1) {
+                    None if !held.overlaps(later) => expiry.earlier_hole_end = Some(u64::MAX),
+                    Some(next) if !is_tombstone(next) && summary.range.is_continued_by(&next.range) => {
+                        expiry.earlier_hole_end = (next.first.boot > summary.last.boot).then_some(last);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Some(expiry)
+    }
+
+    /// States this of `stream` in `record`, which has the defects of its findings.
+    pub(crate) fn add_to_record(&self, StreamKey { chain, class, .. }: StreamKey, record: &mut RobotRecord) {
+        let Some(index) = record.chains.iter().position(|it| it.id == chain) else { return };
+        for &(undated_sequence, Window { from, to }) in &self.spans {
+            let from = from.max(match class {
+                // Up to its replacement, the holes of a trunk give its spans.
+                StreamClass::Sealed => record.chains.get(index + 1).map_or(i64::MAX, |next| next.registered_at),
+                _ if index > 0 && undated_sequence.is_some() => record.chains[index].registered_at,
+                _ => i64::MIN,
+            });
+            let span = (chain, undated_sequence.unwrap_or(0), from, to);
+            if from <= to && !record.expired_spans.contains(&span) {
+                record.expired_spans.push(span);
+            }
+        }
+        if class != StreamClass::Sealed {
+            return;
+        }
+        let mut causes = Vec::from_iter(self.earlier_hole_end.map(|last| (Reason::NotSealed, 0, last)));
+        let losses = record.defects.iter().filter(|it| (it.chain, it.reason) == (chain, Reason::RecorderLoss));
+        let losses = SequenceSet::from_iter(losses.map(|it| SequenceRange::new(it.first_sequence, it.last_sequence)));
+        let unaffected = SequenceSet::from_iter([SequenceRange::ALL]).subtract(&losses.subtract(&self.accounted));
+        for range in unaffected.get_ranges().iter().filter(|range| losses.overlaps(**range)) {
+            let last = if range.last == SequenceRange::ALL.last { u64::MAX } else { range.last };
+            causes.push((Reason::Expired, range.first, last));
+        }
+        for (reason, first_sequence, last_sequence) in causes {
+            let cause = DefectRecord { chain, reason, first_sequence, last_sequence };
+            if !record.hole_causes.contains(&cause) {
+                record.hole_causes.push(cause);
+            }
+        }
+    }
+}
 
 /// Reduces `needed` to one entry of each tombstone among `summaries`, which is enough to fetch it.
 /// Another branch can still hold entries at the same sequences. Returns those single entries.

@@ -12,6 +12,7 @@ use cbb_format::{
 use cbb_storage::{BlockSummary, SearchInterrupt, Store, StoreError, StreamIndex, StreamStatus};
 use futures::{StreamExt, TryStreamExt};
 
+use crate::expiry::WindowExpiry;
 use crate::messages::{ChainNeed, IndexLookup, Need, RobotNeed, Scope, StreamLookup, StreamSearch};
 use crate::pose_search::PoseSearch;
 use crate::presence_proof::{FetchedSeal, LookupInterrupt, PresenceProof};
@@ -473,6 +474,7 @@ fn look_up_window(
     let payload_bytes = summaries.iter().map(estimate_payload_bytes).sum();
     let mut search = StreamSearch {
         tombstones,
+        expiry: needs_window.then(|| WindowExpiry::find(&summaries, status, scope, &policy)).flatten(),
         payload_bytes,
         has_loss,
         lacks_loss_declaration,

@@ -74,6 +74,7 @@ pub(crate) struct Loader<'a> {
 
 impl<'a> Loader<'a> {
     pub(crate) fn new(session: &'a Session, site: &Site, selection: Selection) -> Self {
+        let cutoffs = session.state.retention.rules.compute_cutoffs(session.platform.clock.get_wall_time());
         let scope = Scope {
             window: selection.window(),
             zones: selection.zones.clone(),
@@ -90,6 +91,7 @@ impl<'a> Loader<'a> {
             max_entry_count: session.options.get_max_entry_count(),
             min_attested_entries: MIN_ATTESTED_ENTRIES,
             max_undated_entries: session.options.count_memory_entries() / 128,
+            retention_cutoff: cutoffs.default_cutoff.unwrap_or(i64::MIN),
         };
         let header = EvidenceHeader {
             is_registry_confirmed: session.is_state_confirmed,
@@ -360,9 +362,6 @@ impl<'a> Loader<'a> {
     pub(crate) fn create_evidence(&self, robot: &Robot) -> RobotEvidence {
         let state = &self.session.state;
         let mut evidence = RobotEvidence::from_registry(state, robot);
-        if let Some(omissions) = self.omissions.get(&robot.id) {
-            omissions.add_to_evidence(&mut evidence);
-        }
         for finding in self.pending_findings.iter().filter(|finding| finding.robot == Some(robot.id)) {
             let other_robot = finding.other_robot.and_then(|id| state.robots.get(id));
             let record = FindingRecord::new(finding, &robot.name, other_robot.map(|other| other.name.as_str()));
@@ -370,6 +369,9 @@ impl<'a> Loader<'a> {
                 evidence.findings.push(record);
             }
             evidence.record.defects.extend(DefectRecord::from_finding(finding));
+        }
+        if let Some(omissions) = self.omissions.get(&robot.id) {
+            omissions.add_to_evidence(&mut evidence);
         }
         evidence
     }

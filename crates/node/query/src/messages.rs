@@ -13,6 +13,7 @@ use cbb_protocol::{Rpc, TrafficClass};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::expiry::WindowExpiry;
 use crate::lost_ranges::LostRange;
 use crate::presence_proof::PresenceProof;
 use crate::revocation::Revocations;
@@ -79,6 +80,8 @@ pub(crate) struct Scope {
     pub(crate) min_attested_entries: u64,
     /// The most entries of one stream that are read although its wall clock places them outside the window.
     pub(crate) max_undated_entries: u64,
+    /// The present retention rules delete no entry that was received from this time on.
+    pub(crate) retention_cutoff: i64,
 }
 
 impl Scope {
@@ -183,6 +186,7 @@ pub(crate) struct StreamSearch {
     pub(crate) is_fork_unreadable: bool,
     /// The entries of `needed` that each stand for a tombstone, which another replica need not have yet.
     pub(crate) tombstones: SequenceSet,
+    pub(crate) expiry: Option<WindowExpiry>,
     /// The part of `needed` that an answer can do without, because of [`Scope::types`].
     pub(crate) skippable: SkippedEntries,
     /// The uncompressed size of the payloads of `needed`, as far as the index tells.

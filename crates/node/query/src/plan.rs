@@ -8,6 +8,7 @@ use cbb_evidence::{DefectRecord, FindingRecord, Reason, RobotEvidence, SkippedEn
 use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary};
 
 use crate::context_budget::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
+use crate::expiry::WindowExpiry;
 use crate::presence_proof::PresenceProof;
 use crate::reconcile::Portion;
 use crate::views::StreamViews;
@@ -49,6 +50,7 @@ pub(crate) struct Omissions {
     discontinuities: BTreeMap<ChainId, (u64, u64)>,
     /// The entries that the archive did not serve, and whether each range has retained ones.
     unreadable: Vec<(DefectRecord, bool)>,
+    expiries: Vec<(StreamKey, WindowExpiry)>,
 }
 
 impl Omissions {
@@ -56,6 +58,7 @@ impl Omissions {
         self.undated.is_empty()
             && self.last_retained.is_empty()
             && self.discontinuities.is_empty()
+            && self.expiries.is_empty()
             && !self.has_unreadable()
     }
 
@@ -64,7 +67,8 @@ impl Omissions {
         !self.unreadable.is_empty()
     }
 
-    fn add_lookup(&mut self, StreamKey { chain, class, .. }: StreamKey, views: &StreamViews) {
+    fn add_lookup(&mut self, stream @ StreamKey { chain, class, .. }: StreamKey, views: &StreamViews) {
+        self.expiries.extend(views.iter_searches().filter_map(|search| Some((stream, search.expiry.clone()?))));
         for (range, has_retained) in views.list_unreadable() {
             let unreadable = (describe_unreadable(chain, range), has_retained);
             if !self.unreadable.contains(&unreadable) {
@@ -89,6 +93,7 @@ impl Omissions {
     pub(crate) fn add_to_evidence(&self, evidence: &mut RobotEvidence) {
         evidence.record.defects.extend(&self.undated);
         evidence.record.defects.extend(self.unreadable.iter().map(|(defect, _)| defect));
+        self.expiries.iter().for_each(|(stream, expiry)| expiry.add_to_record(*stream, &mut evidence.record));
         let mut add_finding = |kind, chain, first, last, detail| {
             evidence.findings.push(FindingRecord {
                 id: None,
@@ -200,6 +205,7 @@ impl RobotPlan {
         self.omissions.last_retained.extend(later.omissions.last_retained);
         self.omissions.discontinuities.extend(later.omissions.discontinuities);
         self.omissions.unreadable.extend(later.omissions.unreadable);
+        self.omissions.expiries.extend(later.omissions.expiries);
         self.is_available &= later.is_available;
         self.has_loss_declaration |= later.has_loss_declaration;
         self.lacks_loss_declaration |= later.lacks_loss_declaration;

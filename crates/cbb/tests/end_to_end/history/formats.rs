@@ -202,16 +202,21 @@ async fn delete_without_boundary_entry(data_directory: &Path) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the window after the tombstone is expired")]
-async fn known_issue_tombstone_of_0_1_0_makes_a_later_window_expired() {
+async fn tombstone_of_0_1_0_makes_no_later_window_expired() {
     let cluster = start_with_robots("", &["cart"]).await;
-    record_with(&cluster, "cart", "", &[json!({"type": "lidar"})]).await;
+    let deleted = Incident::record(&cluster, &[json!({"type": "lidar"})]).await;
+    crate::investigation::wait_for_event_age(&cluster, "--robot cart --include-system", 1).await;
     cluster.nodes.stop().await.unwrap();
     for index in 0..3 {
         delete_without_boundary_entry(cluster.nodes.get_node_data_directory(index)).await;
     }
     restart_nodes(&cluster, |_| ()).await;
-    let selection = close_window(&cluster, Timestamp::now(), &["cart"]).await;
-    let reasons = list_reasons(&run_query(&cluster, &selection).await);
-    assert!(reasons.iter().all(|reason| reason != "cart expired"), "the window after the tombstone is expired");
+    let start = Timestamp::now();
+    let selection = format!("--site plant --from {start} --to {}", start + jiff::SignedDuration::from_millis(1));
+    // The deleted shutdown entry was the only evidence that the robot was off.
+    for _ in 0..2 {
+        assert_eq!(list_reasons(&run_query(&cluster, &selection).await), ["cart not_sealed"]);
+        assert_eq!(list_reasons(&run_query(&cluster, &deleted.selection).await), ["cart expired"]);
+        record_with(&cluster, "cart", "", &[]).await;
+    }
 }

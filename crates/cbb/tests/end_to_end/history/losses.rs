@@ -155,8 +155,7 @@ async fn window_is_not_covered_while_the_declaration_of_its_loss_is_missing() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the returned entries are lost")]
-async fn known_issue_returned_object_that_expires_is_recorder_loss() {
+async fn returned_object_that_expires_is_expired() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
     let incident = Incident::record(&cluster, &create_events("lidar")).await;
     let path = archive_and_hide_object(&cluster).await;
@@ -167,13 +166,35 @@ async fn known_issue_returned_object_that_expires_is_recorder_loss() {
     advance_clocks(&cluster, 40).await;
     cluster.run("retention set --other-types --max-age 30d").await.assert_success();
     assert!(run_job(&cluster, "retention apply", "deleted_entries").await >= EVENT_COUNT);
-    assert_eq!(
-        list_reasons(&run_query(&cluster, &incident.selection).await),
-        ["cart expired"],
-        "the returned entries are lost"
-    );
+    assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), ["cart expired"]);
+    assert_eq!(list_reasons(&export_and_verify(&cluster, &incident.selection).await), ["cart expired"]);
     let output = cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_success();
     assert!(output.stderr.contains("warning"), "{output:?}");
+}
+
+#[tokio::test]
+async fn loss_is_the_reason_of_its_own_window_and_not_of_expired_ones() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let earlier = Incident::record(&cluster, &[json!({"type": "start"})]).await;
+    archive_everything(&cluster).await;
+    let lost = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_and_hide_object(&cluster).await;
+    assert_eq!(cluster.run("scrub").await.status, 1);
+    wait_for_reasons(&cluster, &lost.selection, &["cart recorder_loss"]).await;
+    record_with(&cluster, "cart", "", &[json!({"type": "park"})]).await;
+    crate::investigation::wait_for_event_age(&cluster, "--type park", 2).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "", &[json!({"type": "stop"})]).await;
+    let later = close_window(&cluster, start, &["cart"]).await;
+    advance_clocks(&cluster, 40).await;
+    cluster.run("retention set --other-types --max-age 30d").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    for (selection, expected) in
+        [(earlier.selection, "cart expired"), (lost.selection, "cart recorder_loss"), (later, "cart expired")]
+    {
+        assert_eq!(list_reasons(&run_query(&cluster, &selection).await), [expected]);
+        assert_eq!(list_reasons(&export_and_verify(&cluster, &selection).await), [expected]);
+    }
 }
 
 #[tokio::test]

@@ -321,3 +321,31 @@ async fn rule_is_refused_without_a_confirmed_time() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn expired_events_of_a_revoked_key_are_named() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    cluster.run("robot enroll cart --site plant --replace --robot-dir successor").await.assert_success();
+    record_with(&cluster, "cart", "", &[json!({"type": "start"})]).await;
+    crate::investigation::wait_for_event_age(&cluster, "--type start", 1).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "", &[json!({"type": "lidar", "payload": 1})]).await;
+    let selection = format!("--site plant --from {start} --to {}", Timestamp::now());
+    for _ in 0..3 {
+        record_with(&cluster, "cart", "", &[]).await;
+    }
+    let later_selection = format!("--site plant --from {} --to {}", get_shifted_time(1), get_shifted_time(2));
+    advance_clocks(&cluster, 40).await;
+    record_with(&cluster, "successor", "", &[]).await;
+    assert_eq!(list_types(&run_query(&cluster, &format!("{selection} --require-complete")).await["events"]), ["lidar"]);
+    for (rule, counter) in [("--type lidar", "redacted_events"), ("--other-types", "deleted_entries")] {
+        cluster.run(&format!("retention set {rule} --max-age 30d")).await.assert_success();
+        assert!(run_job(&cluster, "retention apply", counter).await > 0);
+        assert_eq!(list_reasons(&run_query(&cluster, &selection).await), ["cart expired"], "{rule}");
+        assert_eq!(list_reasons(&export_and_verify(&cluster, &selection).await), ["cart expired"], "{rule}");
+        assert_eq!(list_reasons(&run_query(&cluster, &later_selection).await), [""; 0], "{rule}");
+    }
+    let search = cluster.run(&format!("search {selection} --type lidar --format json")).await.parse_json();
+    assert_eq!(search["incomplete"], true);
+}

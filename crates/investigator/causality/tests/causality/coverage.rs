@@ -7,6 +7,7 @@ use crate::check_seeds;
 
 const AVAILABLE: ChainStatus = ChainStatus {
     expired_payloads: Vec::new(),
+    hole_causes: Vec::new(),
     started_at: i64::MIN,
     earliest_event_time: i64::MIN,
     loss_policy: None,

@@ -42,10 +42,69 @@ fn export_expired_history() -> Vec<u8> {
     export(&[cart, door, gate], select(9500, 11_000))
 }
 
+/// Returns a robot that is sealed before and after the window from 9500 to 11,000, and a copy of it from 9000.
+fn start_covered_robot(name: &str) -> [Robot; 2] {
+    let mut robot = Robot::start(name);
+    robot.anchor(at(9000));
+    robot.seal();
+    let mut copy = robot.clone();
+    copy.segments.clear();
+    robot.anchor(at(12_000));
+    robot.seal();
+    [robot, copy]
+}
+
+/// Each robot's name says what the recorder attests of its expired entries.
+fn export_attested_expiries() -> Vec<u8> {
+    let mut robots = Vec::new();
+    for (name, sequence) in [("dated-span", 0), ("later-span", 1000)] {
+        let [mut robot, _] = start_covered_robot(name);
+        robot.record.expired_spans.push((robot.get_chain(), sequence, at(9500), at(10_000)));
+        robots.push(robot);
+    }
+    let [mut robot, mut tail] = start_covered_robot("salvaged-payload");
+    let sequence = tail.record(at(10_000), Input::new("lidar")).sequence + 100;
+    for time in 10_001..=10_100 {
+        tail.record(at(time), Input::new("lidar"));
+    }
+    tail.salvage();
+    robot.segments.extend(tail.segments);
+    robot.record.expired_payloads.push((robot.get_chain(), sequence, sequence));
+    robots.push(robot);
+    for (name, reason, first_sequence) in
+        [("returned", Reason::Expired, 0), ("partly-returned", Reason::Expired, 1), ("earlier", Reason::NotSealed, 0)]
+    {
+        let [mut robot, _] = start_covered_robot(name);
+        expire_history(&mut robot);
+        let expired = robot.record.defects[0];
+        robot.record.defects.push(DefectRecord { reason: Reason::RecorderLoss, ..expired });
+        robot.record.hole_causes.push(DefectRecord { reason, first_sequence, ..expired });
+        robots.push(robot);
+    }
+    robots.sort_by(|left, right| left.record.name.cmp(&right.record.name));
+    export(&robots, select(9500, 11_000))
+}
+
+#[test]
+fn attested_expiries_add_spans_and_explain_holes() {
+    let answer = verify(&export_attested_expiries(), 0).unwrap().answer;
+    let spans = answer.get_summary().incomplete.iter().map(|it| format!("{} {}", it.robot, it.reason.as_str()));
+    let expected = [
+        "dated-span expired",
+        "earlier not_sealed",
+        "partly-returned recorder_loss",
+        "returned expired",
+        "salvaged-payload expired",
+    ];
+    assert_eq!(Vec::from_iter(spans), expected);
+}
+
 impl Suite {
     pub(super) fn add_expiry_cases(&mut self) {
         let description = "A citation of an expired entry, and a branch at expired sequences.";
         self.accept("expired-history", description, 0, export_expired_history());
+        let description = "Expired entries outside the trunks, and holes whose causes the recorder attests.";
+        self.accept("attested-expiries", description, 0, export_attested_expiries());
     }
 }
 
