@@ -27,4 +27,4 @@ Another independent test of the operator's tools, by a model, stopped both obser
 period only for a node with a committed entry, to spare first starts. Now only a node that has never served, or that starts
 during a restore, is exempt. So a disk that is replaced while all nodes are stopped gets a period too. The test is
 `names_the_period_of_a_lost_disk_that_no_peer_has_observed`. The same tester showed that declaring the node lost ends the
-warning and names no period. That is still open.
+warning and names no period. [A later fix](audit-gap-of-old-disk-or-lost-node.md) covers that, the old disk and the firewall.

@@ -14,9 +14,9 @@
 | Simulator's queries | The draw of a zone by popularity, and queries from the start of `large-fleet.toml` |
 | Deterministic simulation: a missing pose | Selection if the last stored pose is in the area |
 | `log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks` | No `late_*` label unless 60 s have passed |
+| `ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_once` | Exactly one entry for each answered attempt, at most one for a refused one, and no other. A proxy numbers the attempts |
 | `object_of_a_killed_pass_is_deleted_after_a_day_and_a_committed_one_is_kept` | That exactly the orphans are deleted |
 
 The simulator also printed `LostEvent` for the events of its own refused queries. That is now `FailedQuery`, and still fails the run.
 
-Not restored: queries during the cut of a warehouse, which was a run on several machines; and one audit entry for each attempt of an
-export, since the client does not expose its number of attempts. `large-fleet.toml` has not been run again at its full size.
+Not restored: queries during the cut of a warehouse, which was a run on several machines. `large-fleet.toml` has not been run again at its full size.

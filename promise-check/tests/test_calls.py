@@ -73,6 +73,23 @@ def test_detects_wrong_result(record, expected):
     assert list_failed_checkers(ONE_FAULT, record) == {expected}
 
 
+@pytest.mark.parametrize(
+    ("node", "expected"), [("node-1", set()), ("node-2", {"check_reads_are_audited"})]
+)
+def test_accepts_an_audit_gap_only_for_an_unobserved_lost_node(
+    node: str, expected: set[str]
+) -> None:
+    fault = replace(OUTAGE, kind="restart_cluster_without_node", detail="node-1")
+    assert AUDIT.log is not None
+    log = replace(
+        AUDIT.log, problems=(f"{node} was unreachable and then left the cluster, so its entries",)
+    )
+    assert (
+        list_failed_checkers(fault, replace(AUDIT, call=create_call(95, status=3), log=log))
+        == expected
+    )
+
+
 def test_accepts_failed_query_in_an_outage():
     assert list_failed_checkers(OUTAGE, replace(QUERY, call=FAILURE, answer=None)) == set()
 

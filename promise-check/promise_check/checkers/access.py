@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from promise_check.checkers.violation import Violation
-from promise_check.history.records import AccessAttempt, AuditRead
+from promise_check.history.records import AccessAttempt, AuditRead, NodeFault
 from promise_check.history.times import NEVER
 from promise_check.model.history import History
 from promise_check.model.storage import find_acknowledgement_times
@@ -61,8 +61,18 @@ def check_scope_hides_other_sites(history: History) -> Iterator[Violation]:
 
 def check_reads_are_audited(history: History) -> Iterator[Violation]:
     performed = Counter((query.user, query.source) for query, _ in history.answers)
+    # No peer observed such a node, so the log must name the period in which it may have served.
+    expected_prefixes = tuple(
+        f"{fault.detail} was unreachable and then left the cluster"
+        for fault in history.get_records(NodeFault)
+        if fault.kind == "restart_cluster_without_node"
+    )
     for read in history.get_records(AuditRead):
-        if read.call.status != 0:
+        problems = read.log.problems if read.log else ()
+        is_expected = problems and all(
+            problem.startswith(expected_prefixes) for problem in problems
+        )
+        if read.call.status != (3 if is_expected else 0):
             yield Violation.from_exit(read.call)
         if read.log is None:
             continue

@@ -97,6 +97,7 @@ class AuditEntry(Struct, frozen=True):
 class AuditLog(Struct, frozen=True):
     entries: tuple[AuditEntry, ...]
     truncated: bool
+    problems: tuple[str, ...] = ()
 
 
 def compute_digest(payload: bytes) -> str:

@@ -174,7 +174,10 @@ async fn node_with_a_new_disk_is_up_only_when_it_has_every_chain() {
 
 /// Returns a cluster whose first node is cut off from its peers, and has the only entry of a query.
 async fn query_isolated_node() -> TestCluster {
-    let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
+    isolate_and_query(TestCluster::start_with(3, FAULT_SETTING).await).await
+}
+
+async fn isolate_and_query(cluster: TestCluster) -> TestCluster {
     let client = cluster.nodes.client().with_single_endpoint(0);
     // This brings the node's registry up to date.
     client.get_json::<Value>("/v1/audit").await.unwrap();
@@ -252,4 +255,111 @@ async fn names_the_period_of_a_lost_disk_that_no_peer_has_observed() {
     std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(2)).unwrap();
     cluster.run(START).await.assert_success();
     cluster.run("audit --action query").await.assert_error(3, "node-3 was unreachable and then lost its disk");
+}
+
+/// Stops the first node, copies its data directory, and returns the copy's path.
+async fn copy_first_disk(cluster: &TestCluster) -> PathBuf {
+    cluster.nodes.stop_node(0).await.unwrap();
+    let (directory, copy) = (cluster.nodes.get_node_data_directory(0), cluster.get_path("old-disk"));
+    assert!(tokio::process::Command::new("cp").arg("-a").args([directory, &copy]).status().await.unwrap().success());
+    cluster.run(START).await.assert_success();
+    // The peers observe the new process meanwhile.
+    record_chain(cluster).await;
+    copy
+}
+
+#[tokio::test]
+async fn names_the_period_of_an_isolated_node_whose_whole_machine_is_rolled_back() {
+    let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
+    let copy = copy_first_disk(&cluster).await;
+    let cluster = isolate_and_query(cluster).await;
+    cluster.nodes.kill_node(0).await.unwrap();
+    std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(0)).unwrap();
+    std::fs::rename(copy, cluster.nodes.get_node_data_directory(0)).unwrap();
+    _ = std::fs::remove_file(cluster.nodes.get_node_config(0).identity_file.with_added_extension("audit"));
+    (0..3).for_each(|index| set_faults(&cluster, index, Default::default()));
+    cluster.run(START).await.assert_success();
+    cluster.run("audit --action query").await.assert_error(3, "node-1 was unreachable and then lost its disk");
+}
+
+/// Lets the first node serve a query while it reaches no peer and its address refuses theirs, and then kills it.
+async fn query_behind_rejecting_firewall(cluster: &TestCluster) {
+    cluster.nodes.stop_node(0).await.unwrap();
+    let (path, address) = (cluster.nodes.get_node_config_path(0), cluster.nodes.get_node_config(0).listen_address);
+    let config = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, config.replace(&address.to_string(), &format!("127.0.0.2:{}", address.port()))).unwrap();
+    let cut_link = |index| (cluster.nodes.get_node_config(index).listen_address.to_string(), Default::default());
+    set_faults(cluster, 0, cbb_fleet_simulator::NodeFaults { cuts: [1, 2].map(cut_link).into(), ..Default::default() });
+    cluster.nodes.start_node(0).await.unwrap();
+    let selection = serde_json::json!({"site": "plant", "from": "2027-01-01T00:00:00Z", "to": "2027-01-01T00:00:30Z"});
+    let (client, request) =
+        (cluster.nodes.client().with_single_endpoint(0), serde_json::json!({"selection": selection}));
+    wait_until("the node answers", async || client.post_json::<Value>("/v1/query", &request).await.ok()).await;
+    cluster.nodes.kill_node(0).await.unwrap();
+    std::fs::write(&path, config).unwrap();
+    set_faults(cluster, 0, Default::default());
+}
+
+#[tokio::test]
+async fn names_the_entries_that_a_node_behind_a_rejecting_firewall_lost_with_its_disk() {
+    for disk in ["current", "old", "empty"] {
+        let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
+        let copy = copy_first_disk(&cluster).await;
+        let start = jiff::Timestamp::now();
+        query_behind_rejecting_firewall(&cluster).await;
+        let directory = cluster.nodes.get_node_data_directory(0);
+        if disk != "current" {
+            std::fs::remove_dir_all(directory).unwrap();
+        }
+        if disk == "old" {
+            std::fs::rename(copy, directory).unwrap();
+        }
+        cluster.run(START).await.assert_success();
+        let output = cluster.run(&format!("audit --action query --from {start}")).await;
+        match disk {
+            "current" => assert!(output.assert_success().stdout.contains("query")),
+            _ => drop(output.assert_error(3, "node-1 was unreachable and then lost its disk")),
+        }
+        cluster.run(&format!("audit --from {}", jiff::Timestamp::now())).await.assert_success();
+    }
+}
+
+#[tokio::test]
+async fn names_the_period_of_an_isolated_node_that_is_declared_lost_until_it_returns() {
+    let cluster = query_isolated_node().await;
+    let query_time = jiff::Timestamp::now();
+    cluster.nodes.kill_node(0).await.unwrap();
+    cluster.run("node declare-lost node-1").await.assert_success();
+    let expected = "node-1 was unreachable and then left the cluster";
+    cluster.run(&format!("audit --from {query_time} --to {query_time}")).await.assert_error(3, expected);
+    cluster.run(&format!("audit --from {}", jiff::Timestamp::now())).await.assert_success();
+
+    (0..3).for_each(|index| set_faults(&cluster, index, Default::default()));
+    cluster.run(START).await.assert_success();
+    let list_queries = async || Some(cluster.run("audit --action query").await).filter(|output| output.status == 0);
+    assert!(wait_until("the log is complete", list_queries).await.stdout.contains("query"));
+}
+
+#[tokio::test]
+async fn names_no_period_for_a_node_that_was_stopped_until_it_was_declared_lost() {
+    let cluster = TestCluster::start().await;
+    record_chain(&cluster).await;
+    cluster.nodes.kill_node(0).await.unwrap();
+    cluster.run("node declare-lost node-1").await.assert_success();
+    cluster.run("audit").await.assert_success();
+}
+
+/// The peers observe exactly what they do in the previous test.
+#[tokio::test]
+#[should_panic(expected = "the query is omitted silently")]
+async fn known_issue_lost_node_behind_a_rejecting_firewall_hides_its_audit_entries() {
+    // On a loaded machine, a delayed probe can name the period by chance.
+    for _ in 0..5 {
+        let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
+        record_chain(&cluster).await;
+        query_behind_rejecting_firewall(&cluster).await;
+        cluster.run("node declare-lost node-1").await.assert_success();
+        let output = cluster.run("audit --action query").await;
+        assert!(output.status == 3 || output.stdout.contains("query"), "the query is omitted silently");
+    }
 }

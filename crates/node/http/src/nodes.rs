@@ -104,10 +104,15 @@ async fn change_membership(
         MembershipAction::Activate => ("node.activate", NodeStatus::Active),
         MembershipAction::Remove => {
             check_removable(&state, &registry, node).await?;
+            // The registry refuses to remove a replica.
+            if registry.shards.iter_node(node.id).next().is_none() {
+                state.node.audit.record_departure(node.id).await.map_err(HttpError::unavailable)?;
+            }
             ("node.remove", NodeStatus::Removed)
         }
         MembershipAction::DeclareLost => {
             state.node.control.check_stopped(node.id).await?;
+            state.node.audit.record_departure(node.id).await.map_err(HttpError::unavailable)?;
             state.record_audit(&principal, "node.declare_lost", None, &change).await?;
             state.node.control.declare_lost(node.id, principal.name).await?;
             return Ok(Json(()));

@@ -14,7 +14,7 @@ use cbb_storage::{DiskHealth, Store};
 use cbb_transparency::Transparency;
 
 use crate::attestation_client::AttestationClient;
-use crate::audit::{AuditDirectory, AuditLog, mark_new_disk};
+use crate::audit::{AuditDirectory, AuditLog, DiskGeneration, SingleCopyFile, mark_new_disk};
 use crate::certificates::CertificateError;
 use crate::config::{NodeConfig, NodeConfigError};
 use crate::history::History;
@@ -102,6 +102,11 @@ impl Node {
             return Err(NodeConfigError::for_key("data_directory", message).into());
         }
 
+        let generation = DiskGeneration::open(platform.clone(), audit_path.clone()).await;
+        let single_copy_path = config.identity_file.with_added_extension("audit");
+        let single_copy_file =
+            SingleCopyFile::open(platform.clone(), single_copy_path, identity.membership.fleet).await;
+
         let data_directory = &config.data_directory;
         let store = Store::open(platform.clone(), config.storage.to_options(data_directory, config.memory_mib)).await?;
         let history = History::start(&platform, &config, &control, &store)
@@ -153,7 +158,7 @@ impl Node {
             platform.clone(),
             mesh.clone(),
             control.clone(),
-            AuditDirectory { path: audit_path, new_disk_marker, opened_at },
+            AuditDirectory { path: audit_path, new_disk_marker, generation, single_copy_file, opened_at },
             history.state_archiver.objects.clone(),
             key.clone(),
             &tasks,

@@ -13,7 +13,7 @@ use cbb_api::query::{
 use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request};
 use cbb_evidence::{Answer, BundleVersion, DecodeOptions, Threads, TrustRoot, verify_bundle};
 use cbb_http::HttpError;
-use cbb_retrieval::{QueryReply, build_plan_request, fetch_answer, fetch_bundle, start_export, start_query};
+use cbb_retrieval::{QueryReply, build_plan_request, fetch_answer, fetch_bundle, start_query};
 use futures::{StreamExt, stream};
 
 use super::*;
@@ -253,6 +253,39 @@ async fn export_resumes_when_a_replica_is_unreachable_late_paused_or_killed() {
     }
 }
 
+/// The end of each attempt's window, and whether the node answered the attempt.
+type Attempts = Arc<std::sync::Mutex<Vec<(String, bool)>>>;
+
+/// Returns a client of `user.toml` whose requests go to the first node once each, and whose plans have distinct windows.
+async fn start_numbering_proxy(cluster: &TestCluster) -> (Client, Attempts) {
+    let (address, attempts) = (crate::http::get_loopback_address(cluster, 0), Attempts::default());
+    let handler_attempts = attempts.clone();
+    let forward = async move |method: cbb_api::Method,
+                              uri: axum::http::Uri,
+                              mut headers: axum::http::HeaderMap,
+                              mut body: Bytes| {
+        let attempt_index = (uri.path() == EXPORT_PLAN_PATH).then(|| {
+            let mut attempts = handler_attempts.lock().unwrap();
+            let to = format!("{}-01-01T00:00:00Z", 2120 + attempts.len());
+            body = str::from_utf8(&body).unwrap().replace(&select_all().to, &to).into();
+            attempts.push((to, false));
+            attempts.len() - 1
+        });
+        headers.remove("host");
+        let request = crate::http::create_http_client().request(method, format!("http://{address}{uri}"));
+        let response = request.headers(headers).body(body).send().await.unwrap();
+        let (status, mut headers) = (response.status(), response.headers().clone());
+        headers.remove("transfer-encoding");
+        if let Some(index) = attempt_index {
+            handler_attempts.lock().unwrap()[index].1 = status.is_success();
+        }
+        (status, headers, response.bytes().await.unwrap())
+    };
+    let endpoints = vec![start_mock_server(|_| axum::Router::new().fallback(forward)).await];
+    let config = ClientConfig::load(&cluster.get_path("user.toml")).unwrap();
+    (Client::new(&ClientConfig { endpoints, ..config }).unwrap(), attempts)
+}
+
 #[tokio::test]
 async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_once() {
     let cluster = start_with_history().await;
@@ -265,14 +298,20 @@ async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_o
         Vec::from_iter(config.endpoints.iter().cloned().map(|endpoint| create_client(endpoint).unwrap()))
     };
     let alice = create_clients("alice --role investigator --site depot").await;
-    let list_entries = async || cluster.run("audit --user alice --format json").await.parse_json()["entries"].take();
-    // A busy node can refuse the plan, and each attempt is audited. What follows the plan is not.
-    let mut export = start_export(&alice[0], &ExportRequest::new(select_all())).await.unwrap();
-    let entries = list_entries().await;
-    assert_eq!(BTreeSet::from_iter(crate::harness::list_field(&entries, "action")), ["export"].into());
-    export.read_to_end().await.unwrap();
-    // An entry's `committed` changes by itself, and its hash covers all else.
-    assert_eq!(crate::harness::list_field(&list_entries().await, "hash"), crate::harness::list_field(&entries, "hash"));
+    // A node that does not know the token yet refuses without an entry.
+    alice[0].get_json::<serde_json::Value>("/v1/sites").await.unwrap();
+    let (proxy_client, attempts) = start_numbering_proxy(&cluster).await;
+    fetch_bundle(&proxy_client, &ExportRequest::new(select_all())).await.unwrap();
+    let entries = cluster.run("audit --user alice --format json").await.parse_json()["entries"].take();
+    let mut entries = entries.as_array().unwrap().clone();
+    for (to, is_answered) in attempts.lock().unwrap().iter() {
+        let is_match =
+            |it: &mut serde_json::Value| it["action"] == "export" && it["details"]["selection"]["to"] == **to;
+        // A busy node can refuse an attempt before or after its entry.
+        let entry_count = entries.extract_if(.., is_match).count();
+        assert!(entry_count == 1 || (entry_count == 0 && !is_answered), "to={to} entry_count={entry_count}");
+    }
+    assert!(entries.is_empty(), "{entries:?}");
 
     let ticket = &fetch_parts(&alice[0]).await[0].ticket;
     let list_refusals = async |clients: &[Client], request: &Request| {

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
 use super::chain::VerifiedChain;
+use super::single_copies::SingleCopyFile;
 
 /// The number of nodes that keep each chain.
 pub(super) const COPY_COUNT: usize = 3;
@@ -83,6 +84,10 @@ pub(super) fn list_holders(state: &ControlState, head: &AuditHead) -> Vec<NodeId
     rank_holders(state, head.chain, head.node).into_iter().take(COPY_COUNT).collect()
 }
 
+pub(super) fn is_head_committed(state: &ControlState, head: &AuditHead) -> bool {
+    state.access.audit_heads.get(&head.chain).is_some_and(|committed| committed.entry_count >= head.entry_count)
+}
+
 /// Appends the part of `bytes` that the file lacks, unless that leaves a hole, and returns the length.
 fn append_to_file(
     file_system: &dyn FileSystem,
@@ -126,6 +131,7 @@ pub(super) struct Copies {
     uncommitted_heads: Mutex<BTreeMap<Hash, AuditHead>>,
     /// The heads of this node's chains up to which it may have the only copy, until they are committed.
     single_copy_heads: Mutex<BTreeMap<Hash, AuditHead>>,
+    pub(super) single_copy_file: SingleCopyFile,
     /// Whether `uncommitted_heads` includes the files that earlier processes left.
     pub(super) are_heads_loaded: watch::Sender<bool>,
     /// Keeps a repair from replacing a file while it is appended to.
@@ -142,6 +148,7 @@ impl Copies {
         mesh: Mesh,
         control: Control,
         directory: PathBuf,
+        single_copy_file: SingleCopyFile,
         archive: Option<Arc<EncryptedObjects>>,
     ) -> Arc<Self> {
         let copies = Arc::new(Self {
@@ -152,6 +159,7 @@ impl Copies {
             directory,
             uncommitted_heads: Mutex::default(),
             single_copy_heads: Mutex::default(),
+            single_copy_file,
             are_heads_loaded: watch::Sender::new(false),
             replacement_lock: Default::default(),
             append_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_APPENDS)),
@@ -268,11 +276,8 @@ impl Copies {
 
     /// Returns the remaining heads.
     fn remove_committed_heads(&self, heads: &Mutex<BTreeMap<Hash, AuditHead>>) -> Vec<AuditHead> {
-        let committed = &self.control.get_state().access.audit_heads;
-        let mut heads = heads.lock();
-        heads.retain(|chain, head| {
-            committed.get(chain).is_none_or(|committed| committed.entry_count < head.entry_count)
-        });
+        let (state, mut heads) = (self.control.get_state(), heads.lock());
+        heads.retain(|_, head| !is_head_committed(&state, head));
         heads.values().cloned().collect()
     }
 

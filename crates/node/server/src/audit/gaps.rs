@@ -1,8 +1,8 @@
 //! Records the period for which a lost disk may have had the only copy of audit entries.
 //!
 //! A node that reaches no peer still serves requests. Its peers cannot see that, but they can see the opposite:
-//! that it answered them, or that no process listened at its address. A node with a new disk asks them for that
-//! evidence, and records a gap without it.
+//! that it answered them, or that no process listened at its address. A node with a new or old disk asks them for that
+//! evidence, and records a gap without it. So does a node that removes another or declares it lost.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,21 +10,25 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::AuditHead;
+use cbb_control_state::{AuditHead, ControlState};
 use cbb_format::NodeId;
 use cbb_platform::{OpenMode, Platform, WorkClass};
 use cbb_protocol::{Rpc, RpcError, TrafficClass};
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::copies::{CALL_TIMEOUT, COPY_COUNT, Copies, rank_holders};
-use super::{Act, QueuedAct, queue_act};
+use super::copies::{CALL_TIMEOUT, COPY_COUNT, Copies, is_head_committed, rank_holders};
+use super::generation::DiskGeneration;
+use super::single_copies::SingleCopySpan;
+use super::{Act, AuditError, QueuedAct, queue_act};
 
 /// The action of the two entries that bound a gap. A listing shows them as a problem.
 pub(super) const GAP_ACTION: &str = "audit.gap";
+const OBSERVER_COUNT: usize = COPY_COUNT - 1;
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Exists from the first start on a disk until that start has been checked.
@@ -35,6 +39,9 @@ const MARKER_FILE_NAME: &str = "new-disk";
 pub(super) struct Gap {
     pub(super) from: i64,
     pub(super) to: i64,
+    /// The node whose entries may be missing, unless that is the writer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) departed_node: Option<NodeId>,
 }
 
 /// Asks a node for the heads of its own chains that may have no second copy.
@@ -44,28 +51,31 @@ struct ListSingleCopyHeads;
 impl Rpc for ListSingleCopyHeads {
     const METHOD: &'static str = "audit.list_single_copy_heads";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
-    /// `None` until the node has checked its disk.
-    type Response = Option<Vec<AuditHead>>;
+    /// The heads and the [`DiskGeneration`], or `None` until the node has checked its disk.
+    type Response = Option<(Vec<AuditHead>, u64)>;
 }
 
-/// Asks what a node observed of the caller before its start, which was `uptime` ago.
+/// Asks what the receiver observed of `node` before its start, which was `uptime` ago.
 #[derive(Serialize, Deserialize)]
-struct AssessCaller {
+struct AssessNode {
+    node: NodeId,
     uptime: Duration,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Assessment {
-    /// Whether the caller was silent, or had an entry with one copy.
+    /// Whether the node was silent, or had an entry with one copy.
     is_suspect: bool,
-    /// Whether the caller has listed its heads to this process at all.
+    /// Whether the node has listed its heads to this process at all.
     has_answered: bool,
-    /// How long ago the caller last stated that every entry had two copies.
+    /// How long ago the node last stated that every entry had two copies.
     replication_age: Option<Duration>,
+    /// The node's last stated [`DiskGeneration`].
+    generation: u64,
 }
 
-impl Rpc for AssessCaller {
-    const METHOD: &'static str = "audit.assess_caller";
+impl Rpc for AssessNode {
+    const METHOD: &'static str = "audit.assess_node";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = Assessment;
 }
@@ -75,6 +85,7 @@ struct Observation {
     replicated_at: Option<Instant>,
     /// The last answer.
     single_copy_heads: Option<Vec<AuditHead>>,
+    generation: u64,
     /// Until then the node answered or did not listen, without a pause in which it could accept a single copy.
     accounted_until: Instant,
 }
@@ -102,31 +113,35 @@ pub(crate) async fn mark_new_disk(
     platform.run_blocking(WorkClass::Disk, mark).await
 }
 
+/// Iterates over the other members, starting with the observers of `node`.
+fn rank_observers(state: &ControlState, node: NodeId) -> impl Iterator<Item = NodeId> {
+    rank_holders(state, cbb_crypto::sha256(&[&node.0.to_le_bytes()]), node).into_iter().filter(move |it| *it != node)
+}
+
 /// Answers the calls of this module, and probes the nodes for which this one is an observer.
-pub(super) fn observe_peers(copies: Arc<Copies>) -> impl Future<Output = ()> {
+pub(super) fn observe_peers(copies: Arc<Copies>, generation: Arc<DiskGeneration>) -> impl Future<Output = ()> {
     let observations = Arc::<Observations>::default();
     let handler_copies = copies.clone();
-    copies.mesh.register(move |_, ListSingleCopyHeads| std::future::ready(handler_copies.list_single_copy_heads()));
+    copies.mesh.register(move |_, ListSingleCopyHeads| {
+        std::future::ready(handler_copies.list_single_copy_heads().map(|heads| (heads, generation.get_value())))
+    });
     let (control, handler_observations) = (copies.control.clone(), observations.clone());
-    copies.mesh.register(move |caller, AssessCaller { uptime }| {
-        let committed = &control.get_state().access.audit_heads;
-        let is_committed =
-            |it: &AuditHead| committed.get(&it.chain).is_some_and(|head| head.entry_count >= it.entry_count);
+    copies.mesh.register(move |_, AssessNode { node, uptime }| {
+        let state = control.get_state();
+        let is_committed = |head: &AuditHead| is_head_committed(&state, head);
         let assess = |observation: &Observation| Assessment {
             is_suspect: observation.accounted_until.elapsed() >= uptime + CALL_TIMEOUT
                 || !observation.single_copy_heads.iter().flatten().all(is_committed),
             has_answered: observation.single_copy_heads.is_some(),
             replication_age: observation.replicated_at.map(|time| time.elapsed()),
+            generation: observation.generation,
         };
-        std::future::ready(handler_observations.lock().get(&caller).map(assess).unwrap_or_default())
+        std::future::ready(handler_observations.lock().get(&node).map(assess).unwrap_or_default())
     });
     async move {
         loop {
             let (state, own_id) = (copies.control.get_state(), copies.control.get_node_id());
-            let is_observed = |id: &NodeId| {
-                let holders = rank_holders(&state, cbb_crypto::sha256(&[&id.0.to_le_bytes()]), *id);
-                holders.iter().filter(|holder| *holder != id).take(COPY_COUNT - 1).any(|holder| *holder == own_id)
-            };
+            let is_observed = |id: &NodeId| rank_observers(&state, *id).take(OBSERVER_COUNT).any(|it| it == own_id);
             let nodes = Vec::from_iter(state.nodes.iter_members().map(|node| node.id).filter(is_observed));
             observations.lock().retain(|node, _| nodes.contains(node));
             let mut states = copies.control.subscribe();
@@ -141,7 +156,8 @@ pub(super) fn observe_peers(copies: Arc<Copies>) -> impl Future<Output = ()> {
 }
 
 async fn probe_node(copies: &Copies, observations: &Observations, node: NodeId) {
-    let first = Observation { replicated_at: None, single_copy_heads: None, accounted_until: Instant::now() };
+    let first =
+        Observation { replicated_at: None, single_copy_heads: None, generation: 0, accounted_until: Instant::now() };
     observations.lock().entry(node).or_insert(first);
     loop {
         let start = Instant::now();
@@ -156,7 +172,8 @@ async fn probe_node(copies: &Copies, observations: &Observations, node: NodeId) 
             if heads.is_some() || (is_accounted && observation.accounted_until.elapsed() < CALL_TIMEOUT) {
                 observation.accounted_until = start;
             }
-            if let Some(heads) = heads {
+            if let Some((heads, generation)) = heads {
+                observation.generation = generation;
                 observation.replicated_at = heads.is_empty().then_some(start).or(observation.replicated_at);
                 observation.single_copy_heads = Some(heads);
             }
@@ -172,59 +189,162 @@ async fn is_port_closed(copies: &Copies, node: NodeId) -> bool {
     matches!(connection, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
 }
 
-/// Records a gap unless a peer excludes one, and then removes the marker at `path`.
-pub(super) async fn check_new_disk(copies: &Copies, queue: &mpsc::Sender<QueuedAct>, path: PathBuf, start: Instant) {
-    if let Some(gap) = find_gap(copies, start).await {
-        let act = Act {
-            user: format!(
-                "node:{}",
-                super::listing::get_node_name(&copies.control.get_state(), copies.control.get_node_id())
-            ),
-            role: cbb_control_state::Role::Administrator.as_str().to_owned(),
-            action: GAP_ACTION.to_owned(),
-            site: None,
-            details: serde_json::to_value(gap).expect("a gap has two integers"),
-        };
-        // An entry at each end makes the chain's head span the gap.
-        let record_ends = || [gap.from, gap.to].map(|time| queue_act(queue, act.clone(), Some(time)));
-        while join_all(record_ends()).await.iter().any(Result::is_err) {
-            sleep(CALL_TIMEOUT).await;
+/// What a starting node knows about its earlier processes.
+pub(super) struct StartCheck {
+    /// The result of [`mark_new_disk`].
+    pub(super) new_disk_marker: Option<PathBuf>,
+    pub(super) generation: u64,
+    pub(super) spans: Vec<SingleCopySpan>,
+    pub(super) opened_at: Instant,
+}
+
+impl StartCheck {
+    /// Records the gaps that a new or old disk has caused, and then removes their evidence.
+    pub(super) async fn record_gaps(self, copies: &Copies, queue: &mpsc::Sender<QueuedAct>) {
+        let mut gaps = Vec::new();
+        if self.new_disk_marker.is_some() || timeout(CALL_TIMEOUT, self.is_disk_old(copies)).await == Ok(true) {
+            gaps.extend(find_own_gap(copies, self.opened_at).await);
+        }
+        let lost_spans = select_lost_spans(copies, self.spans).await;
+        for SingleCopySpan { from, head } in &lost_spans {
+            if !gaps.iter().any(|gap| gap.from <= *from && head.max_time <= gap.to) {
+                gaps.push(Gap { from: *from, to: head.max_time, departed_node: None });
+            }
+        }
+        for gap in gaps {
+            while record_gap(copies, queue, gap).await.is_err() {
+                sleep(CALL_TIMEOUT).await;
+            }
+        }
+        copies.single_copy_file.remove_spans(|head| lost_spans.iter().any(|span| span.head == *head)).await;
+        let (Some(path), file_system) = (self.new_disk_marker, copies.platform.file_system.clone()) else { return };
+        if let Err(error) = copies.platform.run_blocking(WorkClass::Disk, move || file_system.remove_file(&path)).await
+        {
+            tracing::warn!(%error, "cannot remove the marker of a new disk");
         }
     }
-    let file_system = copies.platform.file_system.clone();
-    if let Err(error) = copies.platform.run_blocking(WorkClass::Disk, move || file_system.remove_file(&path)).await {
-        tracing::warn!(%error, "cannot remove the marker of a new disk");
+
+    /// Returns whether a live peer has observed a later generation than the disk has.
+    async fn is_disk_old(&self, copies: &Copies) -> bool {
+        loop {
+            let request = AssessNode { node: copies.control.get_node_id(), uptime: self.opened_at.elapsed() };
+            let (mut responses, mut is_complete) = (request_assessments(copies, &request, OBSERVER_COUNT), true);
+            while let Some(response) = responses.next().await {
+                is_complete &= response.is_ok();
+                if response.is_ok_and(|assessment| assessment.generation > self.generation) {
+                    return true;
+                }
+            }
+            if is_complete {
+                return false;
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
     }
 }
 
-async fn find_gap(copies: &Copies, start: Instant) -> Option<Gap> {
-    let (control, own_id) = (&copies.control, copies.control.get_node_id());
-    let state = control.subscribe().wait_for(|state| state.nodes.get(own_id).is_some()).await.ok()?.clone();
+/// Returns those of `spans` that are not committed, and that no reachable node has.
+async fn select_lost_spans(copies: &Copies, spans: Vec<SingleCopySpan>) -> Vec<SingleCopySpan> {
+    let mut lost_spans = Vec::new();
+    for span in spans {
+        loop {
+            let has_caught_up = copies.control.has_caught_up();
+            if is_head_committed(&copies.control.get_state(), &span.head)
+                || copies.fetch_best_copy(&span.head, WorkClass::Reserved).await.0.contains_head(&span.head)
+            {
+                break;
+            } else if has_caught_up {
+                lost_spans.push(span);
+                break;
+            }
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+    lost_spans
+}
+
+async fn record_gap(copies: &Copies, queue: &mpsc::Sender<QueuedAct>, gap: Gap) -> Result<(), AuditError> {
+    let name = super::listing::get_node_name(&copies.control.get_state(), copies.control.get_node_id());
+    let act = Act {
+        user: format!("node:{name}"),
+        role: cbb_control_state::Role::Administrator.as_str().to_owned(),
+        action: GAP_ACTION.to_owned(),
+        site: None,
+        details: serde_json::to_value(gap).expect("a gap has only integers"),
+    };
+    // An entry at each end makes the chain's head span the gap.
+    join_all([gap.from, gap.to].map(|time| queue_act(queue, act.clone(), Some(time)))).await.into_iter().collect()
+}
+
+/// As [`super::AuditLog::record_departure`].
+pub(super) async fn record_departure(
+    copies: &Copies,
+    queue: &mpsc::Sender<QueuedAct>,
+    node: NodeId,
+) -> Result<(), AuditError> {
+    if copies.control.is_declared_lost(node) || is_exempt(&copies.control.get_state(), node) {
+        return Ok(());
+    }
+    if copies.control.is_node_live(node)
+        && let Ok(Some((heads, _))) = copies.mesh.call(node, &ListSingleCopyHeads, CALL_TIMEOUT).await
+        && heads.is_empty()
+    {
+        return Ok(());
+    }
+    let request = AssessNode { node, uptime: Duration::ZERO };
+    let responses: Vec<_> = request_assessments(copies, &request, usize::MAX).collect().await;
+    match compute_gap(copies, &request, &Vec::from_iter(responses.into_iter().flatten())) {
+        Some(gap) => record_gap(copies, queue, Gap { departed_node: Some(node), ..gap }).await,
+        None => Ok(()),
+    }
+}
+
+/// Whether `node` needs no gap, whatever its peers have observed.
+fn is_exempt(state: &ControlState, node: NodeId) -> bool {
     // The leader clears `down_since` once the node serves, and a restoration names its own lost period.
-    let has_never_served = state.nodes.get(own_id).is_some_and(|it| it.down_since == Some(it.key.since));
-    if has_never_served || state.is_being_restored() {
+    state.nodes.get(node).is_some_and(|it| it.down_since == Some(it.key.since)) || state.is_being_restored()
+}
+
+/// Sends `request` to the live ones of the first `peer_count` of [`rank_observers`].
+fn request_assessments(
+    Copies { control, mesh, .. }: &Copies,
+    request: &AssessNode,
+    peer_count: usize,
+) -> FuturesUnordered<impl Future<Output = Result<Assessment, RpcError>>> {
+    let state = control.get_state();
+    let peers = rank_observers(&state, request.node).take(peer_count).filter(|peer| control.is_node_live(*peer));
+    peers.map(|peer| mesh.call(peer, request, CALL_TIMEOUT)).collect()
+}
+
+async fn find_own_gap(copies: &Copies, start: Instant) -> Option<Gap> {
+    let (control, node) = (&copies.control, copies.control.get_node_id());
+    let state = control.subscribe().wait_for(|state| state.nodes.get(node).is_some()).await.ok()?.clone();
+    if is_exempt(&state, node) {
         return None;
     }
-    let assessments = loop {
-        let (state, request) = (control.get_state(), AssessCaller { uptime: start.elapsed() });
-        let peers = state.nodes.iter_members().filter(|node| node.id != own_id && control.is_node_live(node.id));
-        let responses =
-            join_all(Vec::from_iter(peers.map(|peer| copies.mesh.call(peer.id, &request, CALL_TIMEOUT)))).await;
+    let build_request = || AssessNode { node, uptime: start.elapsed() };
+    loop {
+        let responses: Vec<_> = request_assessments(copies, &build_request(), usize::MAX).collect().await;
         let is_complete = responses.iter().all(Result::is_ok) && control.has_caught_up();
-        let assessments = Vec::from_iter(responses.into_iter().flatten());
-        if assessments.iter().any(|it| it.has_answered && !it.is_suspect) {
-            return None;
-        } else if is_complete {
-            break assessments;
+        let gap = compute_gap(copies, &build_request(), &Vec::from_iter(responses.into_iter().flatten()));
+        if gap.is_none() || is_complete {
+            return gap;
         }
         sleep(RETRY_INTERVAL).await;
-    };
-    let (state, now) = (control.get_state(), copies.platform.clock.get_wall_time());
+    }
+}
+
+/// Returns the period in which the assessed node may have accepted single copies, unless an observer excludes that.
+fn compute_gap(copies: &Copies, request: &AssessNode, assessments: &[Assessment]) -> Option<Gap> {
+    if assessments.iter().any(|it| it.has_answered && !it.is_suspect) {
+        return None;
+    }
+    let (state, now) = (copies.control.get_state(), copies.platform.clock.get_wall_time());
     let convert_age = |age: Duration| now - age.as_nanos() as i64;
-    let own_heads = state.access.audit_heads.values().filter(|head| head.node == own_id);
-    let last_entry_time = own_heads.map(|head| head.max_time).max();
+    let heads = state.access.audit_heads.values().filter(|head| head.node == request.node);
+    let last_entry_time = heads.map(|head| head.max_time).max();
     let replication_time = assessments.iter().filter_map(|it| it.replication_age).min().map(convert_age);
-    let join_time = state.nodes.get(own_id)?.iter_keys().next()?.since;
-    let to = convert_age(start.elapsed());
-    Some(Gap { from: replication_time.max(last_entry_time).unwrap_or(join_time).min(to), to })
+    let join_time = state.nodes.get(request.node)?.iter_keys().next()?.since;
+    let to = convert_age(request.uptime);
+    Some(Gap { from: replication_time.max(last_entry_time).unwrap_or(join_time).min(to), to, departed_node: None })
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cbb_api::audit::{AuditEntryInfo, AuditList};
 use cbb_api::window::format_time;
 use cbb_consensus::ControlError;
-use cbb_control_state::{AuditHead, ControlState, StateArchive};
+use cbb_control_state::{AuditHead, ControlState, NodeStatus, StateArchive};
 use cbb_format::{FindingKind, Hash, NodeId};
 use cbb_platform::WorkClass;
 use futures::future::join_all;
@@ -150,6 +150,10 @@ fn list_lost_spans(state: &ControlState, times: &RangeInclusive<i64>) -> Vec<Str
 
 pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditList {
     let mut problems = Vec::new();
+    // A node that returns during the listing may not have been asked.
+    let initial_nodes = copies.control.get_state().nodes.clone();
+    let mut departed_nodes = Vec::from_iter(initial_nodes.iter().map(|node| node.id));
+    departed_nodes.retain(|node| copies.control.is_declared_lost(*node));
     let (mut heads, unreachable_nodes) = gather_heads(copies, query, &mut problems).await;
     heads.retain(|head| head.min_time <= *query.times.end() && *query.times.start() <= head.max_time);
     heads.sort_by_key(|head| Reverse(head.max_time));
@@ -190,9 +194,17 @@ pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditLi
         }
     }
     gaps.retain(|(gap, _)| gap.from <= *query.times.end() && *query.times.start() <= gap.to);
-    problems.extend(gaps.into_iter().map(|(Gap { from, to }, node)| {
+    // A node that has returned has its entries, or records a gap itself.
+    let is_gone_since = |node, time| {
+        let mut changes = initial_nodes.get(node).into_iter().flat_map(|node| &node.status_history);
+        (departed_nodes.contains(&node) || copies.control.is_declared_lost(node))
+            && !changes.any(|it| it.status == NodeStatus::Active && it.time > time)
+    };
+    gaps.retain(|(gap, _)| gap.departed_node.is_none_or(|node| is_gone_since(node, gap.to)));
+    problems.extend(gaps.into_iter().map(|(Gap { from, to, departed_node }, writer)| {
+        let (node, cause) = departed_node.map_or((writer, "lost its disk"), |node| (node, "left the cluster"));
         let (name, from, to) = (get_node_name(&state, node), format_time(from), format_time(to));
-        format!("{name} was unreachable and then lost its disk, so its entries from {from} to {to} may be missing")
+        format!("{name} was unreachable and then {cause}, so its entries from {from} to {to} may be missing")
     }));
     let (entries, node) = (newest.into_values().collect(), get_node_name(&state, copies.control.get_node_id()));
     let mut list = AuditList { entries, truncated, problems, node, unreachable_nodes: Vec::new() };

@@ -9,9 +9,11 @@ mod archived;
 mod chain;
 mod copies;
 mod gaps;
+mod generation;
 mod handover;
 mod listing;
 mod repair;
+mod single_copies;
 mod writer;
 
 use std::path::PathBuf;
@@ -20,7 +22,7 @@ use std::sync::Arc;
 use cbb_archive::{ArchiveError, EncryptedObjects};
 use cbb_consensus::Control;
 use cbb_control_state::ControlState;
-use cbb_format::SigningKey;
+use cbb_format::{NodeId, SigningKey};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
 use tokio::sync::{mpsc, oneshot};
@@ -29,9 +31,11 @@ pub(crate) use archived::ArchivedLengths;
 pub use chain::Act;
 use copies::Copies;
 pub(crate) use gaps::mark_new_disk;
+pub(crate) use generation::DiskGeneration;
 use handover::Handover;
 pub(crate) use handover::count_sole_copies;
 pub use listing::AuditQuery;
+pub(crate) use single_copies::SingleCopyFile;
 
 /// Acts that may wait for the disk; further ones are refused.
 const MAX_QUEUED_ACTS: usize = 1024;
@@ -67,6 +71,8 @@ pub(crate) struct AuditDirectory {
     pub(crate) path: PathBuf,
     /// The result of [`mark_new_disk`].
     pub(crate) new_disk_marker: Option<PathBuf>,
+    pub(crate) generation: Arc<DiskGeneration>,
+    pub(crate) single_copy_file: SingleCopyFile,
     /// When the node's process started.
     pub(crate) opened_at: tokio::time::Instant,
 }
@@ -89,17 +95,22 @@ impl AuditLog {
         key: SigningKey,
         tasks: &TaskGroup,
     ) -> Self {
-        let copies = Copies::start(platform, mesh, control, directory.path, archive);
+        let AuditDirectory { path, new_disk_marker, generation, single_copy_file, opened_at } = directory;
+        let start_check = gaps::StartCheck {
+            new_disk_marker,
+            generation: generation.get_value(),
+            spans: single_copy_file.list_spans(),
+            opened_at,
+        };
+        let copies = Copies::start(platform, mesh, control, path, single_copy_file, archive);
+        tasks.spawn(gaps::observe_peers(copies.clone(), generation.clone()));
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_ACTS);
         tasks.spawn(writer::write_acts(copies.clone(), key, receiver));
         let (task_copies, task_queue) = (copies.clone(), queue.clone());
         tasks.spawn(async move {
-            if let Some(marker) = directory.new_disk_marker {
-                gaps::check_new_disk(&task_copies, &task_queue, marker, directory.opened_at).await;
-            }
-            repair::commit_heads(task_copies).await;
+            start_check.record_gaps(&task_copies, &task_queue).await;
+            futures::future::join(generation.increment_periodically(), repair::commit_heads(task_copies)).await;
         });
-        tasks.spawn(gaps::observe_peers(copies.clone()));
         tasks.spawn(repair::restore_copies(copies.clone()));
         tasks.spawn(repair::verify_periodically(copies.clone()));
         let handover = Handover::new(copies.clone());
@@ -116,6 +127,12 @@ impl AuditLog {
                 serde_json::json!({ "truncated": start, "sha256": cbb_crypto::sha256(&[details.as_bytes()]) });
         }
         queue_act(&self.queue, act, None).await
+    }
+
+    /// Records the period in which `node` may have the only copy of entries. This must precede its removal or the
+    /// declaration of its loss, after which no listing names it.
+    pub async fn record_departure(&self, node: NodeId) -> Result<(), AuditError> {
+        gaps::record_departure(&self.copies, &self.queue, node).await
     }
 
     /// Archives the entries that `state` has committed beyond `lengths`, and updates `lengths`.

@@ -51,6 +51,7 @@ pub(super) async fn commit_heads(copies: Arc<Copies>) {
         let commands = join_all(Vec::from_iter(heads.iter().filter(is_due).map(replicate))).await.into_iter().flatten();
         // Without a majority the heads stay uncommitted, and are proposed again.
         copies.control.propose_all(commands.collect()).await;
+        copies.single_copy_file.remove_committed_spans(&copies.control.get_state()).await;
         previous_heads = heads;
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use super::chain::{append_entry, build_empty_head};
 use super::copies::{AppendToChain, CALL_TIMEOUT, COPY_COUNT, Copies, rank_holders};
+use super::single_copies::SingleCopySpan;
 use super::{AuditError, QueuedAct};
 
 /// A new chain starts beyond this size, which bounds what a listing or a repair reads at once.
@@ -84,7 +85,8 @@ impl OpenChain {
 
     /// Writes the chain to its holders, and waits for two copies. One suffices if no second can be made, and
     /// it need not be the local one, so a full, failed or hung disk on this node stops no investigation.
-    async fn store_copies(self: &Arc<Self>, copies: &Arc<Copies>) -> Result<(), AuditError> {
+    /// `from` is the earliest time of the new entries.
+    async fn store_copies(self: &Arc<Self>, copies: &Arc<Copies>, from: i64) -> Result<(), AuditError> {
         let (head, control) = (self.contents.lock().head.clone(), &copies.control);
         let mut holders = rank_holders(&control.get_state(), head.chain, head.node);
         holders.retain(|node| *node != head.node);
@@ -104,7 +106,8 @@ impl OpenChain {
         }
         let second_copy = writes.any(async |result| result.is_ok());
         if timeout(if has_live_peer { CALL_TIMEOUT } else { ISOLATED_TIMEOUT }, second_copy).await != Ok(true) {
-            copies.note_single_copy(head);
+            copies.note_single_copy(head.clone());
+            copies.single_copy_file.add_span(SingleCopySpan { from, head }).await;
         }
         Ok(())
     }
@@ -118,12 +121,13 @@ pub(super) async fn write_acts(copies: Arc<Copies>, key: SigningKey, mut queue: 
             chain = OpenChain::new(&copies);
         }
         let (now, mut replies) = (copies.platform.clock.get_wall_time(), Vec::new());
+        let from = batch.iter().filter_map(|act| act.time).fold(now, i64::min);
         for QueuedAct { act, time, reply } in batch.drain(..) {
             let ChainContents { head, bytes } = &mut *chain.contents.lock();
             append_entry(bytes, head, &key, time.unwrap_or(now), act);
             replies.push(reply);
         }
-        let result = chain.store_copies(&copies).await;
+        let result = chain.store_copies(&copies, from).await;
         for reply in replies {
             let _ = reply.send(result.clone());
         }
