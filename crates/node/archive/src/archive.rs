@@ -109,6 +109,8 @@ pub(crate) struct Context {
     pub codec: BlockCodec,
     pub import_lock: tokio::sync::Mutex<()>,
     pub recent_repairs: tokio::sync::Mutex<RecentRepairs>,
+    /// When [`Context::import_late_entries`] last read the catalogues of each shard.
+    pub late_import_times: tokio::sync::Mutex<std::collections::BTreeMap<cbb_format::ShardId, tokio::time::Instant>>,
     /// The extents that a reported loss overlaps, and whose root has been read since their last damage.
     pub intact_extents: Mutex<BTreeSet<ExtentId>>,
     /// Set when the index drops a destroyed extent, and cleared by [`poll_lost_objects`].
@@ -146,6 +148,7 @@ impl ColdTier for Context {
     async fn drop_deleted_extent(&self, extent: &Extent) -> Result<(), StoreError> {
         // It reads the whole catalogue, so it is repeated no more often than a repair.
         if !self.has_recent_failed_repair(&extent.object).await {
+            self.import_late_entries(extent).await?;
             self.drop_deleted_fork_extents([extent]).await?;
         }
         Ok(())
@@ -324,6 +327,7 @@ impl Archive {
             options,
             import_lock: Default::default(),
             recent_repairs: Default::default(),
+            late_import_times: Default::default(),
             intact_extents: Mutex::default(),
             has_dropped_extent: AtomicBool::new(false),
             adoption_lock: Default::default(),

@@ -23,6 +23,8 @@ use crate::{ArchiveError, ShardView};
 
 /// A listing starts this many numbers back, to find the entry of a second, slower primary.
 const LISTING_OVERLAP: u64 = 16;
+/// Many missing objects of one shard share a search for late entries within this time.
+const LATE_IMPORT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(60);
 /// The prefixes of the two copies, in the order in which they are written.
 pub(crate) const COPY_PREFIXES: [&str; 2] = ["catalog", "mirror"];
 pub(crate) const MAX_CONCURRENT_READS: usize = 16;
@@ -249,6 +251,21 @@ impl Context {
             }
         }
         Ok(ImportBatch { extents, replaced: replaced.clone(), ..ImportBatch::default() })
+    }
+
+    /// Reads the whole catalogue if the object of `extent` is missing. A paused primary can have replaced it in an entry
+    /// that is more than [`LISTING_OVERLAP`] numbers back.
+    pub async fn import_late_entries(&self, extent: &Extent) -> Result<(), ArchiveError> {
+        let (robot, shards) = (extent.summary.stream.robot, self.cluster.list_shards());
+        let mut import_times = self.late_import_times.lock().await;
+        if let Some(shard) = shards.iter().find(|shard| shard.robots.binary_search(&robot).is_ok())
+            && import_times.get(&shard.id).is_none_or(|time| time.elapsed() >= LATE_IMPORT_INTERVAL)
+            && !self.objects.confirm_object(&extent.object).await?
+        {
+            self.import_entries(&[robot]).await?;
+            import_times.insert(shard.id, tokio::time::Instant::now());
+        }
+        Ok(())
     }
 
     /// Imports the new entries of this node's shards, and all entries of those with `restarted_robots`.

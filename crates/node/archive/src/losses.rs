@@ -226,6 +226,9 @@ impl Context {
         }
         // Retention on another node may have replaced them.
         self.import_entries(&[]).await?;
+        for extent in damaged.values() {
+            self.import_late_entries(extent).await?;
+        }
         self.drop_deleted_fork_extents(damaged.values()).await?;
         for extent in self.list_overlapping_extents(sequences).await? {
             if damaged.contains_key(&get_extent_id(&extent)) && self.is_destroyed(&extent, false).await == Ok(true) {

@@ -8,7 +8,9 @@ use cbb_format::{RobotId, StoredRecord};
 use cbb_platform::MemoryFileSystem;
 use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
 use cbb_storage::{InsertOutcome, Priority, Store, StoreConfig, StoreError};
+use futures::TryStreamExt;
 use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
 use crate::passes::archive_records;
@@ -20,14 +22,14 @@ const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns the lagging node, and the records that another node has kept in objects of `object_bytes`.
 async fn open_lagging_node(object_bytes: usize) -> (Store, Archive, Vec<StoredRecord>, TestChain) {
-    open_lagging_node_in(SingleShard::default(), object_bytes).await
+    open_lagging_node_in(SingleShard::default(), Arc::default(), object_bytes).await
 }
 
 async fn open_lagging_node_in(
     cluster: SingleShard,
+    objects: Arc<InMemory>,
     object_bytes: usize,
 ) -> (Store, Archive, Vec<StoredRecord>, TestChain) {
-    let objects = Arc::new(InMemory::new());
     let open = |cluster, seed, options| {
         let platform = create_memory_platform(&MemoryFileSystem::default(), seed);
         open_node_in(cluster, platform, StoreConfig::new("/store"), Backend::new_shared(objects.clone(), ""), options)
@@ -71,11 +73,36 @@ async fn insert_that_is_compared_with_a_deleted_object_imports_its_replacement()
 }
 
 #[tokio::test(start_paused = true)]
+async fn read_of_a_deleted_object_imports_an_entry_that_a_paused_primary_wrote_late() {
+    let objects = Arc::new(InMemory::new());
+    let (store, archive, expected, chain) = open_lagging_node_in(SingleShard::default(), objects.clone(), 80_000).await;
+    let mut late_files = Vec::new();
+    for prefix in ["catalog", "mirror"] {
+        let files: Vec<_> = objects.list(Some(&prefix.into())).map_ok(|it| it.location).try_collect().await.unwrap();
+        for path in &files[1..] {
+            late_files.push((path.clone(), objects.get(path).await.unwrap().bytes().await.unwrap()));
+            objects.delete(path).await.unwrap();
+        }
+        for number in 1..40 {
+            let path = files[0].as_ref().replace("000000000000-", &format!("{number:012}-"));
+            objects.copy(&files[0], &path.into()).await.unwrap();
+        }
+    }
+    archive.import_entries().await.unwrap();
+    for (path, bytes) in late_files {
+        objects.put(&path, bytes.into()).await.unwrap();
+    }
+    // The cluster panics if damage is reported.
+    assert!(read_stream(&store, &chain.stream).await.unwrap() == expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn former_replica_reports_no_damage_for_an_object_that_retention_has_replaced() {
     let cluster = SingleShard::default();
     let has_moved = cluster.has_moved.clone();
     // The cluster panics if damage is reported.
-    let (store, _archive, _, chain) = open_lagging_node_in(cluster, ArchiveOptions::default().object_bytes).await;
+    let (store, _archive, _, chain) =
+        open_lagging_node_in(cluster, Arc::default(), ArchiveOptions::default().object_bytes).await;
     has_moved.set(()).unwrap();
     assert!(matches!(read_stream(&store, &chain.stream).await, Err(StoreError::Archive { .. })));
 }
