@@ -27,6 +27,10 @@ impl Context {
 
     /// Returns a client of the configured cluster.
     pub fn create_client(&self) -> Result<Client, ConfigError> {
-        Client::new(&self.load_config()?)
+        static WARNING: std::sync::Once = std::sync::Once::new();
+        let print_warning = || {
+            WARNING.call_once(|| eprintln!("warning: no leader confirms the registry, so the output can be outdated"))
+        };
+        Ok(Client::new(&self.load_config()?)?.with_cached_response_handler(print_warning))
     }
 }

@@ -103,9 +103,15 @@ async fn explain_events(
     Json(request): Json<ExplainRequest>,
 ) -> Result<Response, HttpError> {
     principal.authorize_any_site(Permission::Investigate)?;
-    let question = convert_question(&request, &find_time_zone(&state, &principal, &request)?)?;
     let queries = principal.open_queries(&state);
-    let outcome = queries.explain(question).await;
+    let outcome = loop {
+        let time_zone = find_time_zone(&state, &principal, &request)?;
+        let outcome = queries.explain(convert_question(&request, &time_zone)?).await;
+        // The query brings this node's registry up to date.
+        if find_time_zone(&state, &principal, &request)? == time_zone {
+            break outcome;
+        }
+    };
     // Only the answer tells at which sites its events were recorded.
     let events = outcome
         .iter()

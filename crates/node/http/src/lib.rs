@@ -112,6 +112,7 @@ pub fn build_router(node: Arc<Node>) -> Router {
         .merge(build_one_use_token_routes())
         .merge(build_public_routes())
         .merge(cbb_workbench::build_page_routes())
+        .layer(middleware::from_fn(state::mark_cached_response))
         .layer(DefaultBodyLimit::max(request_bytes))
         .layer(RequestBodyTimeoutLayer::new(BODY_TIMEOUT))
         .layer(CatchPanicLayer::custom(|_| {

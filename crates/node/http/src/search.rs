@@ -1,5 +1,6 @@
 //! Searches and counts, in one site or in all that the caller may read.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
@@ -57,12 +58,12 @@ async fn list_selections(
         return Ok(vec![resolve_selection(state, principal, Permission::Investigate, request).await?]);
     }
     principal.authorize_any_site(Permission::Investigate)?;
-    let (control_state, mut selections) = (state.get_recent_state().await, Vec::new());
-    for site in control_state.sites.iter().filter(|site| principal.can_access_site(&site.name)) {
-        let selection = convert_selection(request, &site.time_zone).map_err(HttpError::invalid_input)?;
-        selections.push(Selection { site: site.name.clone(), ..selection });
+    state.get_recent_state().await;
+    let mut selections = Vec::new();
+    for (site, time_zone) in list_time_zones(state, principal, request) {
+        selections
+            .push(Selection { site, ..convert_selection(request, &time_zone).map_err(HttpError::invalid_input)? });
     }
-    selections.sort_by(|left, right| left.site.cmp(&right.site));
     Ok(selections)
 }
 
@@ -73,23 +74,40 @@ async fn search_events(
     principal: Principal,
     Json(request): Json<SearchRequest>,
 ) -> Result<Response, HttpError> {
-    let selections = list_selections(&state, &principal, &request.selection).await?;
-    let sites = Vec::from_iter(selections.iter().map(|selection| selection.site.clone()));
-    let search = convert_search(&request, selections)?;
-    try_join_all(sites.iter().map(|site| state.record_audit(&principal, "search", Some(site), &request))).await?;
-    let (mut progress, queries) = (search.subscribe_to_progress(), principal.open_queries(&state));
-    let mut outcome = async move { queries.search(search).await }.boxed();
-    // A refusal before the scan starts keeps its status, so that a client can try another node.
-    tokio::select! {
-        biased;
-        Ok(()) = progress.changed(), if request.progress => {}
-        outcome = &mut outcome => {
-            let (result, list) = outcome?;
-            return Ok(respond_with_events(result, list));
+    loop {
+        let selections = list_selections(&state, &principal, &request.selection).await?;
+        let time_zones = list_time_zones(&state, &principal, &request.selection);
+        let sites = Vec::from_iter(selections.iter().map(|selection| selection.site.clone()));
+        // The search brings this node's registry up to date before its scan starts.
+        let is_current =
+            || time_zones.keys().eq(&sites) && list_time_zones(&state, &principal, &request.selection) == time_zones;
+        let search = convert_search(&request, selections)?;
+        try_join_all(sites.iter().map(|site| state.record_audit(&principal, "search", Some(site), &request))).await?;
+        let (mut progress, queries) = (search.subscribe_to_progress(), principal.open_queries(&state));
+        let mut outcome = async move { queries.search(search).await }.boxed();
+        // A refusal before the scan starts keeps its status, so that a client can try another node.
+        tokio::select! {
+            biased;
+            Ok(()) = progress.changed(), if request.progress => if is_current() {
+                progress.mark_changed();
+                return Ok(([(CONTENT_TYPE, "application/jsonl")], stream_progress(progress, outcome)).into_response());
+            },
+            outcome = &mut outcome => if is_current() {
+                let (result, list) = outcome?;
+                return Ok(respond_with_events(result, list));
+            },
         }
     }
-    progress.mark_changed();
-    Ok(([(CONTENT_TYPE, "application/jsonl")], stream_progress(progress, outcome)).into_response())
+}
+
+/// Returns the time zone of each site that `request` means by this node's present registry.
+fn list_time_zones(state: &AppState, principal: &Principal, request: &SelectionRequest) -> BTreeMap<String, String> {
+    let registry = state.node.control.get_state();
+    let sites = registry.sites.iter().filter(|site| match request.site.as_str() {
+        "" => principal.can_access_site(&site.name),
+        name => site.name == name,
+    });
+    sites.map(|site| (site.name.clone(), site.time_zone.clone())).collect()
 }
 
 /// Returns a line for each change of `progress`, then the document or the error of `outcome`.

@@ -1,9 +1,15 @@
 //! What every handler can reach.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::Request;
+use axum::http::Method;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use cbb_api::degradation::Degradation;
 use cbb_control_state::{Command, ControlState, Outcome};
 use cbb_query::RECEIPT_MARGIN_NS;
 use cbb_server::Node;
@@ -21,6 +27,23 @@ use crate::{HttpError, Principal};
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// The longest delay of the response to a revocation. Only a wrong wall clock reaches it.
 const MAX_REVOCATION_DELAY: Duration = Duration::from_secs(2);
+
+tokio::task_local! {
+    /// The version of the cached state that the handler of this `GET` has used.
+    static UNCONFIRMED_VERSION: Cell<Option<u64>>;
+}
+
+/// Marks the response to a `GET` that rests on a cached state, so that the client asks another node.
+pub(crate) async fn mark_cached_response(request: Request, next: Next) -> Response {
+    let is_read = request.method() == Method::GET;
+    let respond = async {
+        let response = next.run(request).await;
+        let version = UNCONFIRMED_VERSION.with(Cell::get).filter(|_| is_read);
+        let degradation = version.map(|registry_version| Degradation { has_quorum: true, registry_version });
+        (degradation.map(Degradation::to_headers), response).into_response()
+    };
+    UNCONFIRMED_VERSION.scope(Cell::new(None), respond).await
+}
 
 /// The state of the router, extracted with `State<AppState>`.
 #[derive(Clone)]
@@ -54,10 +77,14 @@ impl AppState {
         Ok(self.node.control.get_state())
     }
 
-    /// Returns the confirmed control state or, without a Raft majority, the cached one.
+    /// Returns the confirmed control state or, without a Raft majority, the cached one. That marks a `GET` as degraded.
     pub async fn get_recent_state(&self) -> Arc<ControlState> {
-        let _ = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version()).await;
-        self.node.control.get_state()
+        let confirmation = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version()).await;
+        let state = self.node.control.get_state();
+        if !matches!(confirmation, Ok(Ok(_))) {
+            let _ = UNCONFIRMED_VERSION.try_with(|version| version.set(Some(state.version)));
+        }
+        state
     }
 
     /// Returns the time for a change that takes effect from then on, or 503 if no two clocks agree.

@@ -143,6 +143,7 @@ pub struct Client {
     /// The endpoint that is tried first: the last one that answered.
     preferred_index: Arc<AtomicUsize>,
     retry_timeout: Duration,
+    handle_cached_response: fn(),
 }
 
 impl Client {
@@ -173,6 +174,7 @@ impl Client {
             authorization: authorization.transpose()?,
             preferred_index: Arc::default(),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
+            handle_cached_response: || {},
         })
     }
 
@@ -180,6 +182,11 @@ impl Client {
     pub fn with_transport(self, transport: Transport) -> Self {
         let replace = |endpoint: &Endpoint| Endpoint { transport: Some(transport.clone()), ..endpoint.clone() };
         Self { endpoints: self.endpoints.iter().map(replace).collect(), ..self }
+    }
+
+    /// Calls `handle_cached_response` if no node could confirm that the response to a `GET` is current.
+    pub fn with_cached_response_handler(self, handle_cached_response: fn()) -> Self {
+        Self { handle_cached_response, ..self }
     }
 
     /// Returns the number of configured nodes.
@@ -199,6 +206,7 @@ impl Client {
             authorization: self.authorization.clone(),
             preferred_index: Arc::default(),
             retry_timeout: Duration::ZERO,
+            handle_cached_response: || {},
         }
     }
 
@@ -268,6 +276,9 @@ impl Client {
         let start = Instant::now();
         loop {
             let result = self.try_each_endpoint(request).await;
+            if request.method == Method::GET && result.is_ok() && get_degradation(&result).is_some() {
+                (self.handle_cached_response)();
+            }
             let retry_timeout = match &result {
                 Err(ApiError::Unreachable { .. }) => self.retry_timeout.min(CONNECT_RETRY_TIMEOUT),
                 Err(error) if error.get_retry_delay().is_some() => self.retry_timeout * OVERLOAD_RETRY_FACTOR,
@@ -441,6 +452,7 @@ mod tests {
             authorization: None,
             preferred_index: Arc::default(),
             retry_timeout: Duration::ZERO,
+            handle_cached_response: || {},
         };
         let start = Instant::now();
         assert_eq!(client.fetch_bytes(&Request::get("/v1/sites")).await.unwrap(), "answer");

@@ -81,3 +81,58 @@ async fn confirms_the_registry_right_after_the_leader_died() {
     // On a loaded machine, the election can take longer than a query waits.
     assert!(answer["registry_confirmed"] == true || start.elapsed().as_secs() >= 5);
 }
+
+#[tokio::test]
+async fn list_fails_over_from_an_isolated_node_and_warns_without_a_leader() {
+    let cluster = start_with_robots(crate::node_faults::FAULT_SETTING, &[]).await;
+    crate::node_faults::cut_links(&cluster, 0, &[1, 2]);
+    let (isolated, request) = (cluster.nodes.client().with_single_endpoint(0), cbb_api::Request::get("/v1/sites"));
+    let is_degraded = async || isolated.send_request(&request).await.unwrap().headers().contains_key("cbb-degraded");
+    wait_until("node-1 is isolated", async || is_degraded().await.then_some(())).await;
+    cluster.run("site create depot").await.assert_success();
+
+    let output = cluster.run("site list").await.assert_success();
+    assert!(output.stdout.contains("depot"), "{}", output.stdout);
+
+    cluster.nodes.kill_node(1).await.unwrap();
+    let output = cluster.run("site list").await.assert_success();
+    assert!(output.stderr.contains("can be outdated"), "{}", output.stderr);
+}
+
+#[tokio::test]
+async fn node_that_is_catching_up_searches_every_site_and_reads_local_time() {
+    const MARGIN: jiff::SignedDuration = jiff::SignedDuration::from_secs(1);
+    let cluster = start_with_robots(crate::node_faults::FAULT_SETTING, &[]).await;
+    cluster.nodes.kill_node(0).await.unwrap();
+    cluster.run("site create depot --time-zone Asia/Tokyo").await.assert_success();
+    cluster.run("robot enroll lift --site depot --robot-dir lift").await.assert_success();
+    let start = Timestamp::now();
+    let mut agent = RunningAgent::start(&cluster, "lift", "");
+    agent.save_event(json!({"type": "collision"})).await;
+    let saved_at = Timestamp::now();
+    wait_until("the collision is a second old", async || (Timestamp::now() > saved_at + MARGIN).then_some(())).await;
+    let between = Timestamp::now();
+    wait_until("that time is a second old", async || (Timestamp::now() > between + MARGIN).then_some(())).await;
+    agent.save_event(json!({"type": "later"})).await;
+    let local_time = between.in_tz("Asia/Tokyo").unwrap().datetime().to_string();
+    let faults = cbb_fleet_simulator::NodeFaults { sync_delay_ms: 500, ..Default::default() };
+    crate::node_faults::set_faults(&cluster, 0, faults);
+    cluster.nodes.start_node(0).await.unwrap();
+
+    let client = cluster.nodes.client().with_single_endpoint(0);
+    let ask = async |path: &str, body: Value| {
+        wait_until("node-1 has a confirmed answer", async || {
+            let mut response = client.send_request(&cbb_api::Request::post(path, &body)).await.ok()?;
+            let answer: Value = serde_json::from_slice(&response.read_to_end().await.ok()?).unwrap();
+            (!response.headers().contains_key("cbb-degraded")).then_some(answer)
+        })
+        .await
+    };
+    let selection = json!({"from": start.to_string(), "to": "2100-01-01T00:00:00Z", "types": ["collision"]});
+    let (search, explanation) = tokio::join!(
+        ask("/v1/search", json!({"selection": selection})),
+        ask("/v1/explain", json!({"event": "lift", "at": local_time}))
+    );
+    assert_eq!(search["sites"], json!(["depot", "plant"]));
+    assert_eq!(list_types(&explanation["events"]), ["collision"]);
+}
