@@ -13,3 +13,10 @@ directory that the operator chose, if all nodes share it.
 **Test.** `nodes_start_and_record_while_the_directory_is_missing`.
 
 **Cost.** A mistyped directory is a problem in `cbb status`, and no longer an error at the start.
+
+## The mount point itself
+
+The machine often does know: `/etc/fstab` lists the directory, and `/proc/self/mounts` does not. A node now writes no
+marker into such an empty directory. A mount that only a systemd unit, a script or a container's host makes leaves no such
+evidence, and stays a known issue. The test, `only_an_empty_configured_mount_point_without_its_mount_is_unused`, supplies
+its own tables, so no test covers the reading of the real ones.

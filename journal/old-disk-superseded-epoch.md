@@ -17,3 +17,7 @@ events are kept and handed off.
 **Cost.** None.
 
 **Test.** `node_whose_old_disk_lacks_a_later_member_saves_nothing_in_the_old_epoch`.
+
+With an archive, the [check for a rollback without a leader](rollback-without-a-leader.md) now stops the two nodes:
+they are a majority of the voters that they know, and lack an archived state
+(`node_with_an_old_disk_and_identity_saves_nothing_if_the_archive_is_ahead`). Without one, the argument above stands.

@@ -16,5 +16,5 @@ or without an archive, the runbook now has a procedure that merges the stores.
 archive hangs, or that is behind the archive without a leader, records 5 s later.
 
 **Test.** `rolled_back_cluster_leaves_new_events_on_the_robots` and
-`nodes_that_are_behind_the_archive_and_have_no_leader_record_only_after_a_timeout`. The procedure needed no new code, and
+those of [a later fix](rollback-without-a-leader.md). The procedure needed no new code, and
 `return_to_the_current_directories_merges_the_events_of_an_undetected_rollback` follows it.

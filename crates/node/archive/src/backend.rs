@@ -1,5 +1,7 @@
 //! Where objects are kept.
 
+mod mounts;
+
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -125,6 +127,20 @@ impl Backend {
     /// Whether this is a private directory that nothing has been written to.
     pub(crate) fn is_unused(&self) -> bool {
         matches!(&self.0, Location::Private(directory, _) if !directory.exists())
+    }
+
+    /// Fails if the directory is a mount point whose file system is missing.
+    pub(crate) async fn check_mount(&self) -> Result<(), ArchiveError> {
+        let Location::Mounted(directory, ..) = &self.0 else { return Ok(()) };
+        let path = directory.clone();
+        match tokio::task::spawn_blocking(move || mounts::is_unused_mount_point(&path)).await {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(ArchiveError::Identity(format!(
+                "{} is a mount point in /etc/fstab, and nothing is mounted there; check the mount",
+                directory.display()
+            ))),
+            Err(error) => Err(describe_error(error)),
+        }
     }
 
     /// Returns the file of the object at `path`, if the objects are in a directory.

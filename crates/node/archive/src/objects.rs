@@ -139,6 +139,7 @@ impl Objects {
     }
 
     pub async fn write_identity_marker(&self, archive_id: u64) -> Result<(), ArchiveError> {
+        self.backend.check_mount().await?;
         self.upload(get_marker_path(archive_id), PutPayload::new()).await.map(drop)
     }
 

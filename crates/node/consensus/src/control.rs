@@ -145,6 +145,7 @@ impl Control {
             liveness: Default::default(),
             serving_check: Default::default(),
             store_check: Default::default(),
+            rollback: Default::default(),
             proposals: Default::default(),
             snapshot_download: Default::default(),
             stats: Default::default(),
@@ -310,6 +311,23 @@ impl Control {
     /// Whether this node has, since its start, reached the state that its peers had.
     pub fn has_caught_up(&self) -> bool {
         self.member.has_caught_up()
+    }
+
+    /// Notes that the archive has a state with `version` that this node lacks.
+    pub fn note_later_archived_state(&self, version: u64) {
+        if self.member.rollback.archived_version.set(version).is_ok() {
+            self.spawn(self.member.clone().seek_archived_version(version));
+        }
+    }
+
+    /// Notes that the archive has no later state, or that this node has no archive. Until then the leader splits no shard.
+    pub fn exclude_rollback(&self) {
+        self.member.rollback.is_excluded.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// Whether `state` records a rollback, or a live majority of the voters lacks a state that the archive has.
+    pub fn is_rolled_back(&self, state: &ControlState) -> bool {
+        self.member.is_rolled_back(state)
     }
 
     /// Whether `state` knows each seed. The seeds are kept apart from the data, so otherwise `state` is outdated.

@@ -21,6 +21,7 @@ mod outbox;
 mod proposer;
 mod raft;
 mod recovery;
+mod rollback;
 mod superseded;
 mod transport;
 

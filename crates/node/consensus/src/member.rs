@@ -41,6 +41,7 @@ pub(crate) struct Member {
     pub liveness: Liveness,
     pub serving_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub store_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    pub rollback: crate::rollback::RollbackEvidence,
     pub proposals: ProposalQueue,
     /// Held while a peer's snapshot is downloaded and installed.
     pub snapshot_download: tokio::sync::Mutex<()>,

@@ -37,6 +37,10 @@ pub(crate) struct Floor {
 }
 
 impl Floor {
+    pub fn reaches_index(&self, index: u64) -> bool {
+        self.last_log_id.is_some_and(|log_id| log_id.index >= index)
+    }
+
     fn merge(self, other: Self) -> Self {
         Self {
             vote: self.vote.into_iter().chain(other.vote).max_by_key(|vote| vote.leader_id),

@@ -235,6 +235,7 @@ impl Context {
             .collect();
         futures::future::join_all(unfenced_shards.values().map(|shard| self.fence_shard(shard))).await;
 
+        let is_rolled_back = self.control.is_rolled_back(&state);
         let mut indexes_by_node = BTreeMap::<NodeId, Vec<usize>>::new();
         let admit_record = |(index, shard): (usize, &Option<&Arc<cbb_control_state::Shard>>)| {
             let shard = shard.ok_or(WriteError::NotReplica(self.node_id))?;
@@ -242,7 +243,7 @@ impl Context {
                 return Err(WriteError::NotFenced);
             }
             // The operator may return to the current data directories, so the robots must keep their copies.
-            if state.state_archive.is_rolled_back && records[index].get_summary().stream.robot != shard.recorder_robot {
+            if is_rolled_back && records[index].get_summary().stream.robot != shard.recorder_robot {
                 return Err(WriteError::RolledBack);
             }
             shard.replicas.iter().for_each(|node| indexes_by_node.entry(*node).or_default().push(index));

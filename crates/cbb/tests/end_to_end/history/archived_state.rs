@@ -296,30 +296,49 @@ async fn rolled_back_cluster_leaves_new_events_on_the_robots() {
 }
 
 #[tokio::test]
-async fn nodes_that_are_behind_the_archive_and_have_no_leader_record_only_after_a_timeout() {
+async fn majority_that_is_behind_the_archive_acknowledges_nothing_without_a_leader() {
     let cluster = start_with_old_directories().await;
     cluster.nodes.stop().await.unwrap();
-    let start = std::time::Instant::now();
-    for index in 0..2 {
-        swap_with_old_directory(cluster.nodes.get_node_data_directory(index));
-        cluster.nodes.start_node(index).await.unwrap();
+    for (options, expected_status) in [("--drain-timeout 10", 3), ("", 0)] {
+        // The second round has the current directories again.
+        for index in 0..2 {
+            swap_with_old_directory(cluster.nodes.get_node_data_directory(index));
+            cluster.nodes.start_node(index).await.unwrap();
+        }
+        let output = run_agent(&cluster, "cart", options, &json!({"type": "brake"}).to_string()).await;
+        assert_eq!(output.status, expected_status, "{output:?}");
+        cluster.nodes.stop().await.unwrap();
     }
-    record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
-    assert!(start.elapsed().as_secs() >= 5, "{:?}", start.elapsed());
+}
+
+/// The nodes' disks and all their inputs are the same as if the cluster had been stopped since the copies were made.
+#[tokio::test]
+#[should_panic(expected = "the rolled-back cluster acknowledged an event")]
+async fn known_issue_rolled_back_cluster_without_an_archive_acknowledges_events() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart", "door"]).await;
+    save_data_directories(&cluster).await;
+    record_with(&cluster, "door", "", &[json!({"type": "open"})]).await;
+    roll_back_data_directories(&cluster).await;
+    let output = run_agent(&cluster, "cart", "--drain-timeout 150", &json!({"type": "brake"}).to_string()).await;
+    assert_ne!(output.status, 0, "the rolled-back cluster acknowledged an event");
 }
 
 /// Follows "The cluster was rolled back" of the runbook.
 #[tokio::test]
 async fn return_to_the_current_directories_merges_the_events_of_an_undetected_rollback() {
     let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
-    record_with(&cluster, "cart", "", &[]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
     save_data_directories(&cluster).await;
+    cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_success();
     enroll_robot(&cluster, "door").await;
     record_with(&cluster, "door", "", &[]).await;
     let start = Timestamp::now();
     record_with(&cluster, "cart", "", &[json!({"type": "before"})]).await;
     restart_nodes(&cluster, swap_with_old_directory).await;
     record_with(&cluster, "cart", "", &[json!({"type": "during"})]).await;
+    cluster.run("retention set --type lidar --max-age 1s").await.assert_success();
+    let expire = async || (run_job(&cluster, "retention apply", "redacted_events").await > 0).then_some(());
+    wait_until("the cluster without the hold has deleted the incident", expire).await;
 
     restart_nodes(&cluster, swap_with_old_directory).await;
     let selection = close_window(&cluster, start, &["cart", "door"]).await;
@@ -327,18 +346,23 @@ async fn return_to_the_current_directories_merges_the_events_of_an_undetected_ro
     let is_lost = async || list_reasons(&run_query(&cluster, &selection).await) == ["cart recorder_loss"];
     wait_until("the loss is named", async || is_lost().await.then_some(())).await;
     agent.finish().await;
-    for index in 0..3 {
+    for index in [0, 0, 1, 1, 2, 2] {
         cluster.run(&format!("node safe-to-stop node-{} --wait 1m", index + 1)).await.assert_success();
         cluster.nodes.stop_node(index).await.unwrap();
         let directory = cluster.nodes.get_node_data_directory(index);
         swap_paths(&directory.join("store"), &directory.with_extension("old").join("store"));
         cluster.nodes.start_node(index).await.unwrap();
+        cluster.nodes.wait_until_ready().await.unwrap();
+        wait_until("no copy is missing", async || {
+            (cluster.run("status --format json").await.parse_json()["missing_copies"]["event_count"] == 0).then_some(())
+        })
+        .await;
     }
-    cluster.nodes.wait_until_ready().await.unwrap();
     let answer = run_query(&cluster, &selection).await;
     assert_eq!(list_types(&answer["events"]), ["before", "during"]);
     assert_eq!(answer["incomplete"], json!([]));
     wait_until_logged(&cluster, &selection).await;
+    incident.assert_unchanged(&cluster).await;
 }
 
 #[tokio::test]

@@ -176,10 +176,17 @@ async fn record_scan(cluster: &TestCluster, options: &str) -> crate::harness::Ou
 }
 
 /// Returns a cluster of four in which only two nodes run, and neither's disk knows of the fourth node or of the move to it.
-async fn start_outdated_nodes(has_old_identity: bool) -> TestCluster {
-    let mut cluster = TestCluster::start().await;
+async fn start_outdated_nodes(has_old_identity: bool, has_archive: bool) -> TestCluster {
+    let mut cluster =
+        TestCluster::start_with(3, if has_archive { "[archive]\ndirectory = '../..'\n" } else { "" }).await;
+    let archive_state = async |cluster: &TestCluster| {
+        if has_archive {
+            cluster.run("archive run --all").await.assert_success();
+        }
+    };
     crate::robot_session::enroll_robot(&cluster, "cart").await;
     record_scan(&cluster, "").await.assert_success();
+    archive_state(&cluster).await;
     let identity_path = cluster.nodes.get_node_config(0).identity_file.clone();
     let identity = std::fs::read(&identity_path).unwrap();
     let (directory, copy) = (cluster.nodes.get_node_data_directory(0).to_owned(), cluster.get_path("old-disk"));
@@ -188,6 +195,7 @@ async fn start_outdated_nodes(has_old_identity: bool) -> TestCluster {
     cluster.nodes.start_node(0).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();
     cluster.run("placement --replacement-grace 5s").await.assert_success();
+    archive_state(&cluster).await;
 
     // The third node learns neither of the fourth nor of the move to it.
     cluster.nodes.kill_node(2).await.unwrap();
@@ -211,7 +219,7 @@ async fn start_outdated_nodes(has_old_identity: bool) -> TestCluster {
 
 #[tokio::test]
 async fn node_whose_old_disk_lacks_a_later_member_saves_nothing_in_the_old_epoch() {
-    let cluster = start_outdated_nodes(false).await;
+    let cluster = start_outdated_nodes(false, false).await;
     assert_eq!(record_scan(&cluster, "--drain-timeout 10").await.status, 3);
     for index in [1, 3] {
         cluster.nodes.start_node(index).await.unwrap();
@@ -222,6 +230,16 @@ async fn node_whose_old_disk_lacks_a_later_member_saves_nothing_in_the_old_epoch
 #[tokio::test]
 #[should_panic(expected = "the old epoch acknowledged an event")]
 async fn known_issue_node_with_an_old_disk_and_identity_saves_in_the_old_epoch() {
-    let cluster = start_outdated_nodes(true).await;
+    let cluster = start_outdated_nodes(true, false).await;
     assert_ne!(record_scan(&cluster, "--drain-timeout 150").await.status, 0, "the old epoch acknowledged an event");
+}
+
+#[tokio::test]
+async fn node_with_an_old_disk_and_identity_saves_nothing_if_the_archive_is_ahead() {
+    let cluster = start_outdated_nodes(true, true).await;
+    assert_eq!(record_scan(&cluster, "--drain-timeout 10").await.status, 3);
+    for index in [1, 3] {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    record_scan(&cluster, "").await.assert_success();
 }

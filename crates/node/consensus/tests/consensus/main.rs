@@ -7,4 +7,5 @@ mod outbox;
 mod random_faults;
 mod recovery;
 mod replication;
+mod rollback;
 mod storage;

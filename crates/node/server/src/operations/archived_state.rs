@@ -39,11 +39,15 @@ pub(super) struct ArchivedState {
     pub state: ControlState,
 }
 
+/// Returns the field at `index` of a copy's file name.
+fn parse_path_field(path: &str, index: usize) -> Option<u64> {
+    path.rsplit_once('/')?.1.split('-').nth(index)?.parse().ok()
+}
+
 /// Returns the number and the path of each copy, oldest first.
 pub(super) async fn list_copies(objects: &EncryptedObjects) -> Result<Vec<(u64, String)>, ArchiveError> {
-    let parse_number = |path: &str| path.rsplit_once('/')?.1.split_once('-')?.0.parse().ok();
     let paths = objects.list_series(PREFIX, KEPT_COPY_COUNT + 1).await?;
-    Ok(paths.into_iter().filter_map(|path| Some((parse_number(&path)?, path))).collect())
+    Ok(paths.into_iter().filter_map(|path| Some((parse_path_field(&path, 0)?, path))).collect())
 }
 
 /// Returns the latest intact one of `copies`, and the paths of the later ones.
@@ -94,6 +98,9 @@ impl StateArchiver {
 /// Answers the peers' probes, and catches up with a restore or a rollback.
 pub(super) fn start(node: &Arc<Node>) {
     probe::register_handler(node);
+    if node.history.state_archiver.objects.is_none() {
+        node.control.exclude_rollback();
+    }
     node.tasks.spawn(catch_up::catch_up(Arc::downgrade(node)));
     node.tasks.spawn(catch_up::run_rollback_check(Arc::downgrade(node)));
 }
@@ -102,10 +109,14 @@ fn describe_outage(error: cbb_consensus::ControlError) -> ArchiveError {
     ArchiveError::ControlState(error.to_string())
 }
 
-/// Fails if the archive's copy `number` is one that the cluster has not reserved.
-async fn check_rollback(node: &Node, number: u64) -> Result<(), ArchiveError> {
+/// Fails if the last of the archive's `copies` has a number that the cluster has not reserved.
+async fn check_rollback(node: &Node, copies: &[(u64, String)]) -> Result<(), ArchiveError> {
+    let number = copies.last().map_or(0, |(number, _)| *number);
     let get_progress = || node.control.get_state().state_archive;
     if !get_progress().is_rolled_back && get_progress().reserved_number < number {
+        if let Some(version) = copies.last().and_then(|(_, path)| parse_path_field(path, 1)) {
+            node.control.note_later_archived_state(version);
+        }
         node.control.confirm_version().await.map_err(describe_outage)?;
         if get_progress().reserved_number < number {
             let detail = StateArchive::ROLLBACK_MESSAGE.to_owned();
@@ -117,10 +128,12 @@ async fn check_rollback(node: &Node, number: u64) -> Result<(), ArchiveError> {
                 .map_err(describe_outage)?;
         }
     }
-    match get_progress().is_rolled_back {
-        true => Err(ArchiveError::ControlState(StateArchive::ROLLBACK_MESSAGE.to_owned())),
-        false => Ok(()),
+    if get_progress().is_rolled_back {
+        return Err(ArchiveError::ControlState(StateArchive::ROLLBACK_MESSAGE.to_owned()));
     }
+    node.history.state_archiver.has_excluded_rollback.store(true, Ordering::Relaxed);
+    node.control.exclude_rollback();
+    Ok(())
 }
 
 /// Fails unless the archive has been found without a later state since the start. Only a stopped node is rolled back.
@@ -134,8 +147,7 @@ pub(super) async fn confirm_no_rollback(node: &Node) -> Result<(), ArchiveError>
             return Ok(());
         }
         identity?;
-        check_rollback(node, list_copies(objects).await?.last().map_or(0, |(number, _)| *number)).await?;
-        archiver.has_excluded_rollback.store(true, Ordering::Relaxed);
+        check_rollback(node, &list_copies(objects).await?).await?;
     }
     Ok(())
 }
@@ -155,8 +167,7 @@ async fn write_copy(node: &Node, min_version: u64) -> Result<usize, ArchiveError
     let _write_lock = archiver.write_lock.lock().await;
     node.history.archive.check_identity().await?;
     let copies = list_copies(objects).await?;
-    check_rollback(node, copies.last().map_or(0, |(number, _)| *number)).await?;
-    archiver.has_excluded_rollback.store(true, Ordering::Relaxed);
+    check_rollback(node, &copies).await?;
     let mut audit_lengths = match read_latest_copy(objects, &copies).await?.0 {
         Some(latest) if latest.state.version >= min_version => return Ok(0),
         latest => latest.map(|latest| latest.audit_lengths).unwrap_or_default(),
