@@ -63,7 +63,7 @@ impl Session {
     }
 
     /// Lists the matches among the candidates of `outcome`, which replicas chose by their estimates of times.
-    /// Returns `None` if there can be further candidates, and too many of these lie outside the window.
+    /// Returns `None` if there can be further candidates, and too many of these lie outside the window or past the scanned time.
     async fn load_matches(
         &self,
         search: &Search,
@@ -72,6 +72,7 @@ impl Session {
         deadline: Instant,
     ) -> Result<Option<(Answer, EventList)>, QueryError> {
         let has_more_candidates = outcome.best.get_worst_match().is_some() && !outcome.is_timed_out;
+        let scanned_window = outcome.best.narrow(cbb_causality::Window { from: i64::MIN, to: i64::MAX });
         let mut positions = StreamSequences::new();
         for found in &outcome.best.matches {
             positions.entry(found.stream).or_default().insert(SequenceRange::new(found.sequence, found.sequence));
@@ -112,7 +113,9 @@ impl Session {
             let ranks = BTreeMap::from_iter(order.into_iter().zip(0..));
             matches.sort_by_key(|(event, _)| ranks[&event.id()]);
             // Every salvaged match is a candidate, so one does not show that no better match was left out.
-            let ranked_count = matches.iter().filter(|(event, _)| !event.is_unsealed()).count();
+            let ranked = matches.iter().filter(|(event, _)| !event.is_unsealed());
+            let scanned_count = ranked.clone().filter(|(event, _)| event.interval().overlaps(scanned_window)).count();
+            let ranked_count = ranked.count().min(scanned_count + 1);
             if has_more_candidates
                 && matches!(search.output, SearchOutput::Events { limit, .. } if ranked_count <= limit)
             {

@@ -89,7 +89,7 @@ impl BestMatches {
     }
 
     /// Returns the part of `window` in which a match can still be among the best.
-    fn narrow(&self, window: Window) -> Window {
+    pub(crate) fn narrow(&self, window: Window) -> Window {
         match self.get_worst_match() {
             Some(last) if self.is_newest_first => Window { from: window.from.max(last.time.min(window.to)), ..window },
             Some(last) => Window { to: window.to.min(last.time.max(window.from)), ..window },
@@ -220,13 +220,13 @@ impl Service {
                 scan.remainder = progress.rest;
                 progress.unreadable.into_iter().for_each(|range| scan.unreadable.insert(range));
             }
-            best.add(self.find_matches(blocks).await?);
+            best.add(self.find_matches(blocks, best.is_newest_first).await?);
         }
         Ok((best.matches, scans.into_iter().map(|(_, scan)| scan).collect()))
     }
 
     /// Decodes `blocks`, in jobs of about [`ROUND_BYTES`].
-    async fn find_matches(&self, blocks: Vec<Candidates>) -> Result<Vec<Match>, ServiceError> {
+    async fn find_matches(&self, blocks: Vec<Candidates>, is_newest_first: bool) -> Result<Vec<Match>, ServiceError> {
         let (mut blocks, mut jobs) = (blocks.into_iter().peekable(), Vec::new());
         while blocks.peek().is_some() {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
@@ -239,8 +239,13 @@ impl Service {
                 for candidates in batch {
                     let StreamFilter { stream, window, is_forked, .. } = candidates.filter;
                     candidates.visit_matches(|entry, interval| {
-                        let (time, sequence) = (find_midpoint(interval, window), entry.header.sequence);
-                        matches.push(Match { time, stream, sequence, is_forked });
+                        // The estimate of a forked entry uses no anchor, so its interval can lie at either end.
+                        let time = match (is_forked, is_newest_first) {
+                            (false, _) => find_midpoint(interval, window),
+                            (true, false) => interval.earliest.max(window.from),
+                            (true, true) => interval.latest.min(window.to),
+                        };
+                        matches.push(Match { time, stream, sequence: entry.header.sequence, is_forked });
                     })?;
                 }
                 Ok::<_, ServiceError>(matches)

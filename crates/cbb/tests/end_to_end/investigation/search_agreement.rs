@@ -208,3 +208,31 @@ async fn finds_a_zone_that_only_several_polygons_cover_together() {
     record_with(&cluster, "cart", "", &["bay", "ramp"].map(|zone| json!({"type": "stop", "zone": zone}))).await;
     assert_eq!(list_field(&run_search(&cluster, "--site plant --zone dock").await["events"], "zone"), ["bay"]);
 }
+
+#[tokio::test]
+async fn forked_entries_without_an_estimate_are_ranked_by_their_intervals() {
+    let cluster = start_with_robots("", &["lift"]).await;
+    let mut agent = RunningAgent::start(&cluster, "lift", "");
+    agent.save_event(json!({"type": "start"})).await;
+    for _ in 0..5 {
+        agent.save_event(json!({"type": "tick"})).await;
+    }
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    let mut other_branch = robot.clone();
+    let mut anchor_time = 0;
+    other_branch.record("other", b"", |header| anchor_time = header.monotonic_time);
+    crate::ingest::raw_robot::upload_ranges(&other_branch, &[(2, 3)]).await;
+    wait_for_event_age(&cluster, "--type tick", 3).await;
+    let mut connection = robot.connect(0).await;
+    let anchor = SystemEvent::Anchor(
+        wait_until("the time is confirmed", async || connection.fetch_anchor(anchor_time).await).await,
+    );
+    robot.record(anchor.get_type(), &anchor.encode(), |_| {});
+    robot.record_events(10, "later");
+    connection.upload(robot.build_segment(2, 13)).await.unwrap();
+
+    for (order, expected) in [("", "lift"), ("--newest-first", "cart")] {
+        let found = run_search(&cluster, &format!("--type tick --limit 3 {order}")).await;
+        assert_eq!(list_field(&found["events"], "robot"), [expected; 3], "{order}");
+    }
+}

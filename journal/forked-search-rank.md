@@ -1,0 +1,14 @@
+# A forked robot's later events displaced a search's first matches
+
+**Found by.** An independent test of the core, by a model.
+
+**Symptom.** `search --limit 3` listed three collisions of a forked robot that were certainly later than another robot's.
+b6ae856 was right.
+
+**Cause.** A replica estimates a forked entry from its own record. Without a time in the seal that is unbounded, and its
+middle ranked the entry hours early. The evaluated intervals were never compared with the ranks.
+
+**Fix.** A forked entry has the best rank that its estimate allows. A listed match counts only if its interval reaches the
+time up to which the replicas scanned; otherwise the scan is repeated with more candidates.
+
+**Test.** `forked_entries_without_an_estimate_are_ranked_by_their_intervals`.
