@@ -14,8 +14,13 @@ The wall clock counts too: a first attempt without it refused an offline fork, w
 
 **Cost.** Once anything has expired, each batch costs one more request to the replicas.
 
-**Still open.** A robot that boots from an old image and uploads such segments itself revives them until they expire again. It deletes
-what is acknowledged, and resends what is not, so dropping them would lose a fork whose clocks were reset. The log's leaves could prove
-some segments to be duplicates, but only those that end a leaf, and a leaf is found by a receipt that the tombstone no longer has.
+**A robot's own upload.** A robot that boots from an old image deletes what is acknowledged, and resends what is not, so dropping such
+segments would lose a fork whose clocks were reset. They are saved, and the next pass compares them with the transparency log. It deletes
+each one that leads by hash to a leaf from before the cutoff, unless a hold needs it. Before, they aged anew for a whole retention period.
 
-**Tests.** `salvage_of_an_old_copy_revives_no_expired_payload`, and `known_issue_old_copy_of_a_spool_revives_expired_payloads` for the upload.
+That proof is not possible at ingest: a segment that ends inside a leaf needs its successors, which arrive later. Digests in each
+tombstone would allow it, at 4 bytes per entry for ever. A copy whose original was never logged, or whose leaf the fork cuts, still ages anew.
+The cost is one page and one search of the log per pass for each branch at deleted sequences.
+
+**Tests.** `salvage_of_an_old_copy_revives_no_expired_payload`, `next_pass_deletes_the_expired_backlog_of_an_old_image`,
+`pass_deletes_a_resent_copy_that_the_log_proves_and_keeps_its_fork`, and `known_issue_old_copy_of_a_spool_revives_expired_payloads_until_the_next_pass`.

@@ -4,10 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cbb_format::{Hash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval, Timestamp};
+use cbb_format::{Hash, RobotId, SequenceRange, ShardId, StreamKey, TimeInterval, Timestamp};
 use cbb_storage::DamageReport;
 
 use crate::{ArchiveError, ExpiryCounts, RetentionPlan, StreamSequences};
+
+/// A leaf of the transparency log.
+#[derive(Debug, Clone, Copy)]
+pub struct LogLeaf {
+    pub sequences: SequenceRange,
+    pub last_hash: Hash,
+    /// The latest receipt of its records.
+    pub received_at: Timestamp,
+}
 
 /// A shard of which this node is a replica.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -75,13 +84,13 @@ pub trait Cluster: Send + Sync {
     /// Returns the confirmed rules and what the holds protect, or nothing if there is no rule.
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String>;
 
-    /// Returns the entries of the transparency log's leaves that overlap `sequences`, received at about `time`.
-    async fn list_leaf_sequences(
+    /// Returns the leaves of the transparency log that overlap `sequences`. The search starts at `time`.
+    async fn list_leaves(
         &self,
         stream: StreamKey,
         sequences: SequenceRange,
         time: Timestamp,
-    ) -> Result<SequenceSet, String>;
+    ) -> Result<Vec<LogLeaf>, String>;
 
     /// Logs `batch` before it takes effect. It must fail if a rule or hold has changed since the plan.
     async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String>;

@@ -16,6 +16,7 @@ mod direct_upload;
 mod encrypted;
 mod envelope;
 mod error;
+mod expired_copies;
 mod garbage;
 mod holds;
 mod identity;
@@ -36,7 +37,7 @@ mod writer;
 
 pub use archive::{Archive, ArchiveOptions, ArchiveStats, PassReport};
 pub use backend::{Backend, S3Options, ServerSideEncryption};
-pub use cluster::{Cluster, ExpiryBatch, ShardView};
+pub use cluster::{Cluster, ExpiryBatch, LogLeaf, ShardView};
 pub use codec::BlockCodec;
 pub use encrypted::EncryptedObjects;
 pub use error::ArchiveError;

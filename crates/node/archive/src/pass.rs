@@ -99,6 +99,7 @@ impl Context {
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::default(),
+            copies: BTreeMap::new(),
             can_date: self.cluster.get_confirmed_time().is_some(),
         };
         let expiring = extents.iter().filter(|(_, it)| stream_plan.is_expiring(&it.summary, it.policy_tag));
@@ -115,6 +116,12 @@ impl Context {
             stream_plan.expired.insert(range);
             stream_plan.boundaries.insert(SequenceRange::new(range.last, range.last));
         }
+        if status.is_forked && plan.default_cutoff.is_some() {
+            let (mut copies, held) = (self.find_expired_copies(stream, cutoff).await?, &stream_plan.held);
+            copies
+                .retain(|range, _| !held.payloads.overlaps(range.sequences) && !held.headers.overlaps(range.sequences));
+            stream_plan.copies = copies;
+        }
         Ok(Some(Arc::new(stream_plan)))
     }
 
@@ -127,7 +134,9 @@ impl Context {
         for stream in self.list_shard_streams(shard) {
             let Some(plan) = self.create_stream_plan(pass, stream).await? else { continue };
             let extents = self.store.list_extents(&stream).await?;
-            let due = extents.iter().filter(|(_, extent)| plan.is_due(&extent.summary, extent.policy_tag));
+            let due = extents.iter().filter(|(branch, it)| {
+                plan.is_due(&it.summary, it.policy_tag) || plan.has_copy(*branch, it.summary.range.sequences)
+            });
             objects.extend(due.map(|(_, extent)| get_extent_id(extent).0));
         }
         Ok(Rewrites { objects, remainders, min_generation })
@@ -184,7 +193,16 @@ impl Context {
         if !rewrites.objects.is_empty() {
             units = self.list_cold_units(stream, plan.as_ref(), rewrites).await?;
         }
-        for (branch, sequences) in self.store.list_hot_ranges(&stream, pass.received_before).await? {
+        let mut hot_ranges = self.store.list_hot_ranges(&stream, pass.received_before).await?;
+        if let Some(plan) = plan.as_ref().filter(|plan| !plan.copies.is_empty()) {
+            for (branch, sequences) in self.store.list_hot_ranges(&stream, Timestamp::MAX).await? {
+                if plan.has_copy(branch, sequences) {
+                    hot_ranges.retain(|(other, older)| *other != branch || older.intersect(&sequences).is_none());
+                    hot_ranges.push((branch, sequences));
+                }
+            }
+        }
+        for (branch, sequences) in hot_ranges {
             let (plan, replaced) = (plan.clone(), Vec::new());
             units.push(Unit {
                 stream,
@@ -237,9 +255,9 @@ impl Context {
     pub async fn add_proof_sequences(&self, mut record: Summary, needed: &mut SequenceSet) -> Result<(), ArchiveError> {
         let stream = record.stream;
         for _ in 0..MAX_OVERLAPPING_RECORDS {
-            let leaves = self.cluster.list_leaf_sequences(stream, record.range.sequences, record.received_at).await;
+            let leaves = self.cluster.list_leaves(stream, record.range.sequences, record.received_at).await;
             let leaves = match leaves {
-                Ok(leaves) => leaves,
+                Ok(leaves) => leaves.iter().map(|leaf| leaf.sequences).collect(),
                 // The log's trees are in the archive too, and a destroyed one must not stop retention for ever.
                 Err(error) => {
                     tracing::warn!(error, "cannot read a leaf, so retention keeps every header that it can have");

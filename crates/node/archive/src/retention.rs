@@ -82,6 +82,8 @@ pub(crate) struct StreamPlan {
     pub boundaries: SequenceSet,
     /// The salt runs in which a payload has expired or may expire in this pass.
     pub expiring_runs: SequenceSet,
+    /// The records that repeat deleted entries and that no hold needs, with their branches; see [`crate::expired_copies`].
+    pub copies: BTreeMap<cbb_format::ChainRange, u32>,
     /// Whether a rewrite gives a date to an extent that has none, which needs a confirmed time.
     pub can_date: bool,
 }
@@ -173,7 +175,13 @@ impl StreamPlan {
 
     /// Whether a tombstone can replace the range of `summary`, whatever its records are.
     pub fn can_delete(&self, summary: &Summary, received_at: Timestamp) -> bool {
-        self.is_unneeded(summary, received_at) && !self.boundaries.overlaps(summary.range.sequences)
+        (self.is_unneeded(summary, received_at) && !self.boundaries.overlaps(summary.range.sequences))
+            || self.copies.contains_key(&summary.range)
+    }
+
+    /// Whether one of [`Self::copies`] lies within `sequences` of `branch`.
+    pub fn has_copy(&self, branch: u32, sequences: SequenceRange) -> bool {
+        self.copies.iter().any(|(range, it)| *it == branch && sequences.contains(range.sequences.last))
     }
 
     /// Whether every rule has expired for the range of `summary`, and it has nothing that is held or retained.
@@ -286,6 +294,7 @@ mod tests {
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::from_iter([SequenceRange::new(0, 255)]),
+            copies: BTreeMap::new(),
             can_date: false,
         };
         let chain = TestChain::generate(1, 300);

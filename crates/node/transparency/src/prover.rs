@@ -288,20 +288,13 @@ impl Context {
         }
     }
 
-    pub async fn list_leaf_sequences(&self, range: RangeRequest, time_ns: i64) -> Result<SequenceSet, LogError> {
-        let (state, mut sequences) = (self.control.get_state(), SequenceSet::default());
+    pub async fn list_leaves(&self, range: RangeRequest, time_ns: i64) -> Result<Vec<cbb_merkle::RangeLeaf>, LogError> {
+        let (state, mut leaves) = (self.control.get_state(), Vec::new());
         for (shard, ranges) in group_by_shard(&state, &[range]) {
-            for LeafProof { leaf, .. } in self
-                .prove_shard(&state, shard, ranges, time_ns, false)
-                .await?
-                .proofs
-                .iter()
-                .flat_map(|proof| &proof.leaves)
-            {
-                sequences.insert(SequenceRange::new(leaf.first_sequence, leaf.last_sequence));
-            }
+            let proofs = self.prove_shard(&state, shard, ranges, time_ns, false).await?.proofs;
+            leaves.extend(proofs.into_iter().flat_map(|proof| proof.leaves).map(|proof| proof.leaf));
         }
-        Ok(sequences)
+        Ok(leaves)
     }
 
     pub async fn list_leaf_seals(

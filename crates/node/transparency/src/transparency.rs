@@ -87,13 +87,13 @@ impl Transparency {
         self.0.find_witnessed_roster_time().await
     }
 
-    /// Returns the entries of the leaves that overlap `range`, which was logged at about `time_ns`.
-    pub async fn list_leaf_sequences(
+    /// Returns the leaves that overlap `range`. The search starts with the trees of `time_ns`.
+    pub async fn list_leaves(
         &self,
         range: crate::RangeRequest,
         time_ns: i64,
-    ) -> Result<cbb_format::SequenceSet, LogError> {
-        self.0.list_leaf_sequences(range, time_ns).await
+    ) -> Result<Vec<cbb_merkle::RangeLeaf>, LogError> {
+        self.0.list_leaves(range, time_ns).await
     }
 
     /// Returns the seals that end the leaves which overlap `ranges`, as far as the trees from about `time_ns` have them.

@@ -58,8 +58,7 @@ async fn retained_value_stays_unconfirmed_after_the_overflow_has_expired() {
     assert_eq!(Vec::from_iter(findings.map(|finding| &finding["robot"])), ["dropping"], "{}", answer["findings"]);
 }
 
-#[tokio::test]
-async fn zone_hold_keeps_what_a_forked_robot_elsewhere_cites() {
+async fn assert_zone_hold_keeps_cause_of_robot_elsewhere(is_fork_after_expiry: bool) {
     let robots = ["cart", "planner"];
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &robots).await;
     let order = record_with(&cluster, "planner", "", &[json!({"type": "order", "zone": "dock"})]).await.remove(0);
@@ -71,16 +70,32 @@ async fn zone_hold_keeps_what_a_forked_robot_elsewhere_cites() {
     record_with(&cluster, "cart", "", &[json!({"type": "follow", "zone": "yard", "citations": [order["token"]]})])
         .await;
     let window = close_window(&cluster, start, &robots).await;
+    let selection = format!("{window} --zone dock");
+    cluster.run(&format!("hold create claim {selection}")).await.assert_success();
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    if is_fork_after_expiry {
+        assert_eq!(run_query(&cluster, &selection).await["elsewhere"], json!(robots));
+        assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    }
     super::formats::copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
     for directory in ["cart", "image"] {
         record_with(&cluster, directory, "", &[json!({"type": directory, "zone": "yard"})]).await;
     }
-    assert_eq!(run_query(&cluster, &format!("{window} --zone dock")).await["elsewhere"], json!(robots));
     wait_until("the fork is a finding", async || (list_finding_kinds(&cluster).await == ["fork"]).then_some(())).await;
-    cluster.run(&format!("hold create claim {window} --zone dock")).await.assert_success();
-
-    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
-    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    if !is_fork_after_expiry {
+        assert_eq!(run_query(&cluster, &selection).await["elsewhere"], json!(robots));
+        assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    }
     let answer = run_query(&cluster, &format!("{window} --type follow")).await;
     assert_eq!(list_types(&answer["events"]), ["order*", "follow"]);
+}
+
+#[tokio::test]
+async fn zone_hold_keeps_what_a_forked_robot_elsewhere_cites() {
+    assert_zone_hold_keeps_cause_of_robot_elsewhere(false).await;
+}
+
+#[tokio::test]
+async fn zone_hold_keeps_what_a_robot_cites_before_it_forks() {
+    assert_zone_hold_keeps_cause_of_robot_elsewhere(true).await;
 }

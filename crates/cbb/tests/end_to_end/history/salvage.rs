@@ -39,3 +39,28 @@ async fn salvage_of_an_old_copy_revives_no_expired_payload() {
     cluster.run("robot salvage copy --include-expired").await.assert_success();
     assert_eq!(count_payloads(&cluster, start, "lidar").await, 1);
 }
+
+#[tokio::test]
+async fn next_pass_deletes_the_expired_backlog_of_an_old_image() {
+    for settings in [DIRECTORY_ARCHIVE, NO_ARCHIVE] {
+        let (cluster, start) = (start_with_robots(settings, &["cart"]).await, Timestamp::now());
+        record_with(&cluster, "cart", "", &[]).await;
+        record_with(&cluster, "cart", "--offline", &create_events("lidar")).await;
+        crate::robot_faults::copy_directory(&cluster.get_path("cart"), &cluster.get_path("image"));
+        record_with(&cluster, "cart", "", &create_events("brake")).await;
+        wait_until_logged(&cluster, &close_window(&cluster, start, &["cart"]).await).await;
+        cluster.run("retention set --other-types --max-age 1d").await.assert_success();
+        advance_clocks(&cluster, 2).await;
+        cluster.run("retention apply").await.assert_success();
+
+        record_with(&cluster, "image", "", &[json!({"type": "impact", "payload": 2})]).await;
+        let is_deleted = async || {
+            cluster.run("retention apply").await.assert_success();
+            (count_payloads(&cluster, start, "lidar").await == 0).then_some(())
+        };
+        // The replica that runs the pass may be the third to get the copy.
+        wait_until("the copy is deleted", is_deleted).await;
+        assert_eq!(count_payloads(&cluster, start, "impact").await, 1);
+        cluster.run("scrub").await.assert_success();
+    }
+}

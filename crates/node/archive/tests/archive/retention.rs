@@ -276,7 +276,7 @@ async fn hold_keeps_a_later_loss_declaration() {
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "expired payloads are served again")]
-async fn known_issue_old_copy_of_a_spool_revives_expired_payloads() {
+async fn known_issue_old_copy_of_a_spool_revives_expired_payloads_until_the_next_pass() {
     let (store, _archive, _, chain) = open_expired_node().await;
     insert_record(&store, set_receipt(chain.build_record(40, 59), chain.time + 3 * DAY_NS)).await;
     assert!(list_runs(&store, &chain, has_payloads).await.is_empty(), "expired payloads are served again");
@@ -297,4 +297,40 @@ async fn retention_without_the_log_keeps_the_headers_of_any_possible_leaf() {
     let runs = list_runs(&store, &chain, |record| !record.is_tombstone()).await;
     assert!(matches!(runs[..], [(600..=800, 1300..=1500), (1999, 1999)]), "{runs:?}");
     assert_eq!(list_runs(&store, &chain, has_payloads).await, [(1050, 1059)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pass_deletes_a_resent_copy_that_the_log_proves_and_keeps_its_fork() {
+    let chain = TestChain::generate(0, 1000);
+    let create_leaf = |record: StoredRecord| {
+        let Summary { range, received_at, .. } = *record.get_summary();
+        cbb_archive::LogLeaf { sequences: range.sequences, last_hash: range.last_hash, received_at }
+    };
+    for is_archived in [false, true] {
+        let leaves = chain.build_records(50).into_iter().map(create_leaf).collect();
+        let (store, archive) = open_memory_node_in(SingleShard { leaves, ..SingleShard::default() }).await;
+        archive_records(&store, &archive, chain.build_records(10)).await;
+        let plan = create_plan(chain.time + DAY_NS);
+        archive.apply_retention(plan.clone(), false, |_| ()).await.unwrap();
+        for record in &chain.fork_at(200).build_records(20)[2..20] {
+            insert_record(&store, set_receipt(record.clone(), chain.time + 3 * DAY_NS)).await;
+        }
+        if is_archived {
+            archive_records(&store, &archive, Vec::new()).await;
+        }
+        let mut held_plan = plan.clone();
+        held_plan
+            .held_sequences
+            .insert(chain.stream.chain, SequenceSet::from_iter([cbb_format::SequenceRange::new(40, 199)]));
+        for (plan, deleted_count, first) in [(&held_plan, 0, 40), (&plan, 160, 200), (&plan, 0, 200)] {
+            let report = archive.apply_retention(plan.clone(), false, |_| ()).await.unwrap();
+            archive.release_copies().await.unwrap();
+            let runs = list_runs(&store, &chain, |record| record.get_summary().payload_bytes > 0).await;
+            assert_eq!(
+                (report.expiry.deleted_entries, runs),
+                (deleted_count, vec![(first, 399)]),
+                "is_archived={is_archived}"
+            );
+        }
+    }
 }

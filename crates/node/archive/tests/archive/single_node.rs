@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use cbb_archive::{
-    Archive, ArchiveError, ArchiveOptions, Backend, Cluster, ExpiryBatch, RetentionPlan, ShardView, StreamSequences,
+    Archive, ArchiveError, ArchiveOptions, Backend, Cluster, ExpiryBatch, LogLeaf, RetentionPlan, ShardView,
+    StreamSequences,
 };
-use cbb_format::{RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval, Timestamp};
+use cbb_format::{Hash, RobotId, SequenceRange, ShardId, StreamKey, TimeInterval, Timestamp};
 use cbb_platform::Platform;
 use cbb_storage::testing::DIGEST_SECRET;
 use cbb_storage::{DamageKind, DamageReport, Store, StoreConfig};
@@ -23,6 +24,8 @@ pub struct SingleShard {
     pub expects_damage: bool,
     /// How many entries a leaf of the log has after the requested ones.
     pub leaf_tail_length: u64,
+    /// The leaves of the log, in place of those.
+    pub leaves: Vec<LogLeaf>,
     /// Whether the log's trees are unreadable.
     pub is_log_unreadable: bool,
     /// No two clocks agree until this is set.
@@ -80,16 +83,20 @@ impl Cluster for SingleShard {
         Ok(None)
     }
 
-    async fn list_leaf_sequences(
-        &self,
-        _: StreamKey,
-        sequences: SequenceRange,
-        _: Timestamp,
-    ) -> Result<SequenceSet, String> {
+    async fn list_leaves(&self, _: StreamKey, sequences: SequenceRange, _: Timestamp) -> Result<Vec<LogLeaf>, String> {
         if self.is_log_unreadable {
             return Err("the log's object is missing".into());
         }
-        Ok(SequenceSet::from_iter([SequenceRange::new(sequences.first, sequences.last + self.leaf_tail_length)]))
+        if !self.leaves.is_empty() {
+            return Ok(self
+                .leaves
+                .iter()
+                .filter(|leaf| leaf.sequences.intersect(&sequences).is_some())
+                .copied()
+                .collect());
+        }
+        let sequences = SequenceRange::new(sequences.first, sequences.last + self.leaf_tail_length);
+        Ok(vec![LogLeaf { sequences, last_hash: Hash([0; 32]), received_at: Timestamp::MAX }])
     }
 
     async fn record_expiry(&self, _: ExpiryBatch) -> Result<(), String> {

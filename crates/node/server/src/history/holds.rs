@@ -7,7 +7,7 @@ use cbb_archive::RetentionPlan;
 use cbb_causality::{ClockPolicy, Window};
 use cbb_control_state::{ControlState, HoldSelection, Robot};
 use cbb_evidence::{Answer, Circle, CitationStatus, EventCitation, Reason, Selection};
-use cbb_format::{ChainId, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet};
+use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
 use cbb_query::{QueryError, QueryResult};
 
@@ -158,11 +158,8 @@ pub(super) async fn protect_hold(
     let mut has_loss = has_bystander_loss(node, state, hold).await?;
     let mut slices = SlicedQuery::new(node, selection);
     if !hold.zones.is_empty() || hold.near.is_some() {
-        // An area selects a forked robot once retention has deleted the entries that link its branches to the window.
-        let forked = robots
-            .iter()
-            .filter(|robot| state.findings.iter_robot(robot.id).any(|it| it.finding.kind == FindingKind::Fork));
-        slices.selected_robots.extend(forked.map(|robot| robot.name.clone()));
+        // A later fork or upload can select any of these robots, when it is too late to keep what they cite.
+        slices.selected_robots.extend(robots.iter().map(|robot| robot.name.clone()));
     }
     while let Some(result) = slices.run_next_confirmed().await? {
         let state = state.clone();

@@ -14,14 +14,13 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 
 use cbb_archive::{
-    Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, RetentionPlan, ShardView, StreamSequences,
+    Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, LogLeaf, RetentionPlan, ShardView, StreamSequences,
 };
 use cbb_consensus::Control;
 use cbb_control_state::{Command, Expiry, RetentionChange, RetentionCommand};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
-    Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval,
-    Timestamp,
+    Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, ShardId, StreamKey, TimeInterval, Timestamp,
 };
 use cbb_platform::{Clock, Platform};
 use cbb_storage::{DamageReport, Store};
@@ -186,14 +185,19 @@ impl Cluster for NodeCluster {
         Ok(plan.filter(|_| !is_retention_paused(&node)))
     }
 
-    async fn list_leaf_sequences(
+    async fn list_leaves(
         &self,
         stream: StreamKey,
         sequences: SequenceRange,
         time: Timestamp,
-    ) -> Result<SequenceSet, String> {
+    ) -> Result<Vec<LogLeaf>, String> {
         let range = cbb_transparency::RangeRequest { robot: stream.robot, chain: stream.chain, sequences };
-        self.get_node()?.transparency.list_leaf_sequences(range, time).await.map_err(|error| error.to_string())
+        let leaves = self.get_node()?.transparency.list_leaves(range, time).await.map_err(|error| error.to_string())?;
+        Ok(Vec::from_iter(leaves.into_iter().map(|leaf| LogLeaf {
+            sequences: SequenceRange::new(leaf.first_sequence, leaf.last_sequence),
+            last_hash: cbb_format::Hash(leaf.last_hash),
+            received_at: leaf.last_received_ns,
+        })))
     }
 
     async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String> {
