@@ -115,6 +115,8 @@ pub(crate) struct Context {
     pub intact_extents: Mutex<BTreeSet<ExtentId>>,
     /// Set when the index drops a destroyed extent, and cleared by [`poll_lost_objects`].
     pub has_dropped_extent: AtomicBool,
+    /// Held while the intact blocks of a damaged extent are copied.
+    pub loss_lock: tokio::sync::Mutex<()>,
     pub adoption_lock: tokio::sync::Mutex<()>,
     pub collected_catalogs: CollectedCatalogs,
     /// Shared from logging an expiry until its catalogue entry is written.
@@ -178,10 +180,14 @@ impl ColdTier for Context {
 }
 
 impl Context {
+    pub fn writes_shard(&self, shard: &ShardView) -> bool {
+        shard.is_primary || !self.is_shared
+    }
+
     /// Returns the shards whose objects this node writes.
     pub fn list_written_shards(&self) -> Vec<ShardView> {
         let mut shards = self.cluster.list_shards();
-        shards.retain(|shard| shard.is_primary || !self.is_shared);
+        shards.retain(|shard| self.writes_shard(shard));
         shards
     }
 
@@ -195,7 +201,8 @@ impl Context {
         self.store.flush().await?;
         self.check_identity().await?;
         self.import_entries(&[]).await?;
-        let (shards, total) = (self.list_written_shards(), Mutex::new(PassReport::default()));
+        let (all_shards, total) = (self.cluster.list_shards(), Mutex::new(PassReport::default()));
+        let shards = Vec::from_iter(all_shards.iter().filter(|shard| self.writes_shard(shard)).cloned());
         if !pass.is_dry_run && !shards.is_empty() {
             self.cluster.archive_registry().await?;
         }
@@ -207,7 +214,7 @@ impl Context {
             *total += report;
             report_progress(&total);
         };
-        let writes: Vec<_> = shards.iter().map(|shard| self.write_shard(shard, &pass, &add_progress)).collect();
+        let writes: Vec<_> = all_shards.iter().map(|shard| self.write_shard(shard, &pass, &add_progress)).collect();
         let results: Vec<_> = stream::iter(writes).buffer_unordered(MAX_CONCURRENT_SHARDS).collect().await;
         self.import_entries(&[]).await?;
         results.into_iter().collect::<Result<(), _>>()?;
@@ -239,8 +246,10 @@ impl Context {
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
         let (received_before, plan) = (plan.get_latest_cutoff(), Arc::new(plan));
-        let report =
-            self.run_pass(Pass { received_before, retention: Some(plan.clone()), is_dry_run }, report_progress);
+        let report = self.run_pass(
+            Pass { received_before, retention: Some(plan.clone()), is_dry_run, copied: None },
+            report_progress,
+        );
         report.await.inspect(|_| {
             if !is_dry_run {
                 let (type_cutoffs, default_cutoff) = (plan.type_cutoffs.clone(), plan.default_cutoff);
@@ -261,8 +270,7 @@ impl Context {
             let hot_period = Timestamp::try_from(hot_period.as_nanos()).unwrap_or(Timestamp::MAX);
             let pass = Pass {
                 received_before: self.platform.clock.get_wall_time().saturating_sub(hot_period),
-                retention: None,
-                is_dry_run: false,
+                ..Pass::default()
             };
             self.run_pass(pass, |_| ()).await?;
             *archiving = now + self.options.interval;
@@ -330,6 +338,7 @@ impl Archive {
             late_import_times: Default::default(),
             intact_extents: Mutex::default(),
             has_dropped_extent: AtomicBool::new(false),
+            loss_lock: Default::default(),
             adoption_lock: Default::default(),
             collected_catalogs: Default::default(),
             expiry_lock: Default::default(),
@@ -387,7 +396,7 @@ impl Archive {
         received_before: Timestamp,
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
-        let pass = Pass { received_before, retention: None, is_dry_run: false };
+        let pass = Pass { received_before, ..Pass::default() };
         self.context.cancel_if_stalled(self.context.run_pass(pass, report_progress)).await
     }
 
@@ -404,6 +413,15 @@ impl Archive {
     /// Returns once each expiry that this node has logged is in the catalogue, or has failed.
     pub async fn wait_for_expiries(&self) {
         drop(self.context.expiry_lock.write().await);
+    }
+
+    /// Whether the catalogue of `shard` has the entry of a recent expiry with `catalog_digest`.
+    pub async fn is_expiry_committed(
+        &self,
+        shard: ShardId,
+        catalog_digest: cbb_format::Hash,
+    ) -> Result<bool, ArchiveError> {
+        self.context.has_recent_entry(shard, catalog_digest).await
     }
 
     /// Imports the new catalogue entries.

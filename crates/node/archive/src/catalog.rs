@@ -28,6 +28,8 @@ const LATE_IMPORT_INTERVAL: std::time::Duration = std::time::Duration::from_secs
 /// The prefixes of the two copies, in the order in which they are written.
 pub(crate) const COPY_PREFIXES: [&str; 2] = ["catalog", "mirror"];
 pub(crate) const MAX_CONCURRENT_READS: usize = 16;
+/// Several days of passes.
+const MAX_RECENT_ENTRIES: usize = 256;
 const MAX_EXTENTS_PER_IMPORT: usize = 50_000;
 
 /// Stored with the position. Releases that stored none could put two branches of a fork on one, so their index is checked.
@@ -203,6 +205,16 @@ impl Context {
         };
         self.cluster.report_damage(DamageReport { kind: DamageKind::Archive, path, reason, ranges: Vec::new() });
         Ok(CatalogEntry::default())
+    }
+
+    /// Whether one of the latest entries of `shard` has the SHA-256 `digest`.
+    pub async fn has_recent_entry(&self, shard: ShardId, digest: cbb_format::Hash) -> Result<bool, ArchiveError> {
+        for name in self.list_entries(shard, 0).await?.into_iter().rev().take(MAX_RECENT_ENTRIES) {
+            if cbb_crypto::sha256(&[&self.read_entry(shard, name).await?.1]) == digest {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Adds an encoded entry to the catalogue of `shard`.

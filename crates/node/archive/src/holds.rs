@@ -1,6 +1,6 @@
 //! Finds the records of one stream that holds keep.
 
-use cbb_causality::{ClockPolicy, Window, narrow_window};
+use cbb_causality::{ClockPolicy, MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES, Window, narrow_window};
 use cbb_format::{SequenceRange, SequenceSet, StreamKey, Summary, Timestamp};
 use cbb_storage::{StreamIndex, StreamStatus};
 
@@ -103,16 +103,37 @@ impl Context {
         let Some((first, last)) = bracketed.first().zip(bracketed.last()) else { return Ok(()) };
         let has_pose = |summary: &Summary| summary.bounds.is_some();
         let earlier = SequenceRange::new(0, first.range.sequences.first.saturating_sub(1));
-        if let Some(block) = self.store.find_last_block(stream, earlier, has_pose).await? {
-            let records = self.read_overlap(stream, &block, earlier).await?;
-            records.into_iter().rfind(has_pose).inspect(|record| held.headers.insert(record.range.sequences));
+        let has_subject = |summary: &Summary| !summary.subjects.is_empty();
+        let previous_pose = self.find_last_record(stream, earlier, has_pose).await?;
+        let previous_subject = self.find_last_record(stream, earlier, has_subject).await?;
+        // A location counts only across an unbroken chain: from that pose, and for a bridge or a first pose from the genesis.
+        let needs_history = previous_subject.is_some()
+            || bracketed.iter().any(|part| has_subject(part) || (previous_pose.is_none() && has_pose(part)));
+        if needs_history && earlier.last <= MAX_HISTORY_ENTRIES {
+            held.headers.insert(earlier);
         }
+        if let Some(pose) = previous_pose.filter(|pose| earlier.last <= pose.last + MAX_LINKING_ENTRIES) {
+            held.headers.insert(SequenceRange::new(pose.first, earlier.last));
+        }
+        previous_pose.into_iter().chain(previous_subject).for_each(|sequences| held.headers.insert(sequences));
         let later = SequenceRange::new(last.range.sequences.last, SequenceRange::ALL.last);
         if let Some(block) = self.store.find_first_block(stream, later, has_pose).await? {
             let records = self.read_overlap(stream, &block, later).await?;
             records.into_iter().find(has_pose).inspect(|record| held.headers.insert(record.range.sequences));
         }
         Ok(())
+    }
+
+    /// Returns the sequences of the last record among `sequences` that satisfies `predicate`.
+    async fn find_last_record(
+        &self,
+        stream: &StreamKey,
+        sequences: SequenceRange,
+        predicate: fn(&Summary) -> bool,
+    ) -> Result<Option<SequenceRange>, ArchiveError> {
+        let Some(block) = self.store.find_last_block(stream, sequences, predicate).await? else { return Ok(None) };
+        let records = self.read_overlap(stream, &block, sequences).await?;
+        Ok(records.into_iter().rfind(predicate).map(|record| record.range.sequences))
     }
 
     /// Returns the summaries of the records of `block` that overlap `sequences`.

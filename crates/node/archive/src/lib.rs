@@ -24,6 +24,7 @@ mod losses;
 mod objects;
 mod orphans;
 mod parity;
+mod partial_losses;
 mod pass;
 mod receipts;
 mod repair;

@@ -66,7 +66,7 @@ impl Context {
         Ok(extents)
     }
 
-    async fn has_damaged_root(&self, extent: &Extent) -> Result<bool, ArchiveError> {
+    pub async fn has_damaged_root(&self, extent: &Extent) -> Result<bool, ArchiveError> {
         self.record_progress();
         is_damaged(self.store.verify_extent_root(extent).await)
     }
@@ -99,14 +99,18 @@ impl Context {
         are_candidates: bool,
     ) -> Result<BTreeSet<ExtentId>, ArchiveError> {
         let (losses, mut ids) = (self.list_losses(), BTreeSet::new());
-        for extent in extents.into_iter().filter(|extent| overlaps_any(&losses, extent)) {
+        for &extent in extents.iter().filter(|extent| overlaps_any(&losses, extent)) {
             let id = get_extent_id(extent);
             if self.intact_extents.lock().contains(&id) {
                 continue;
             }
             match self.is_destroyed(extent, are_candidates).await {
                 Ok(true) => drop(ids.insert(id)),
-                Ok(false) => drop(self.intact_extents.lock().insert(id)),
+                Ok(false) => match self.has_only_lost_blocks(extent, &losses[&extent.summary.stream], &extents).await {
+                    Ok(None) => drop(self.intact_extents.lock().insert(id)),
+                    Ok(Some(true)) => drop(ids.insert(id)),
+                    Ok(Some(false)) | Err(_) => {}
+                },
                 // It would replace a surviving copy.
                 Err(error) if self.store.has_lower_generation(extent) => return Err(error),
                 Err(_) => {}
@@ -215,15 +219,16 @@ impl Context {
 
     /// Reports the destroyed extents that overlap `sequences`, and drops them from the index.
     pub async fn declare_losses(&self, sequences: &StreamSequences) -> Result<(), ArchiveError> {
-        let (mut damaged, mut destroyed) = (BTreeMap::new(), Vec::new());
+        let (mut damaged, mut destroyed) = (BTreeMap::new(), StreamSequences::new());
         for extent in self.list_overlapping_extents(sequences).await? {
-            if self.has_damaged_root(&extent).await? {
+            if !self.store.find_extent_damage(&extent, &sequences[&extent.summary.stream]).await?.is_empty() {
                 damaged.insert(get_extent_id(&extent), extent);
             }
         }
         if damaged.is_empty() {
             return Ok(());
         }
+        let _loss_lock = self.loss_lock.lock().await;
         // Retention on another node may have replaced them.
         self.import_entries(&[]).await?;
         for extent in damaged.values() {
@@ -231,15 +236,25 @@ impl Context {
         }
         self.drop_deleted_fork_extents(damaged.values()).await?;
         for extent in self.list_overlapping_extents(sequences).await? {
-            if damaged.contains_key(&get_extent_id(&extent)) && self.is_destroyed(&extent, false).await == Ok(true) {
-                self.intact_extents.lock().remove(&get_extent_id(&extent));
-                destroyed.push(extent);
+            if !damaged.contains_key(&get_extent_id(&extent)) {
+                continue;
             }
+            let mut lost = SequenceSet::from_iter([extent.summary.range.sequences]);
+            if self.is_destroyed(&extent, false).await != Ok(true) {
+                lost = self.store.find_extent_damage(&extent, &lost).await?;
+                if !self.copy_intact_blocks(&extent, &lost).await? {
+                    continue;
+                }
+            }
+            self.intact_extents.lock().remove(&get_extent_id(&extent));
+            lost.get_ranges()
+                .iter()
+                .for_each(|range| destroyed.entry(extent.summary.stream).or_default().insert(*range));
         }
         if destroyed.is_empty() {
             return Ok(());
         }
-        self.cluster.report_losses(collect_sequences(&destroyed)).await?;
+        self.cluster.report_losses(destroyed).await?;
         self.import_entries(&[]).await
     }
 }

@@ -24,13 +24,15 @@ const MAX_LEAF_ENTRIES: u64 = 1 << 18;
 const MAX_OVERLAPPING_RECORDS: usize = 8;
 
 /// What a pass does.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Pass {
     /// Hot records that were received before this time are moved.
     pub received_before: Timestamp,
     pub retention: Option<Arc<RetentionPlan>>,
     /// Only counts what retention would delete.
     pub is_dry_run: bool,
+    /// In place of all that, copies these entries of one extent.
+    pub copied: Option<(Extent, SequenceSet)>,
 }
 
 /// The extents that a pass copies, because only a whole object can be deleted.
@@ -60,6 +62,24 @@ pub(crate) struct Unit {
     pub deleted: Option<Summary>,
 }
 
+impl Unit {
+    /// Returns a unit that replaces no extent.
+    fn new(stream: StreamKey, branch: u32, sequences: SequenceRange, generation: u32) -> Self {
+        let (replaced, proof_sequences) = Default::default();
+        Self {
+            stream,
+            branch,
+            sequences,
+            generation,
+            replaced,
+            plan: None,
+            receipt: Timestamp::MAX,
+            proof_sequences,
+            deleted: None,
+        }
+    }
+}
+
 /// Records of one unit.
 pub(crate) struct Page {
     pub unit: Arc<Unit>,
@@ -77,6 +97,10 @@ fn widen_by_leaf(sequences: SequenceRange) -> SequenceRange {
 impl Context {
     pub fn list_shard_streams(&self, shard: &ShardView) -> Vec<StreamKey> {
         shard.robots.iter().flat_map(|robot| self.store.list_streams(*robot)).map(|status| status.key).collect()
+    }
+
+    pub fn is_forked(&self, stream: StreamKey) -> bool {
+        self.store.list_streams(stream.robot).iter().any(|status| status.key == stream && status.is_forked)
     }
 
     /// Returns the retention of `pass` for `stream`, unless nothing of it can expire.
@@ -127,7 +151,7 @@ impl Context {
 
     pub async fn plan_rewrites(&self, shard: &ShardView, pass: &Pass) -> Result<Rewrites, ArchiveError> {
         let min_generation = self.get_position().skipped_generation + 1;
-        if pass.retention.is_none() {
+        if pass.retention.is_none() || !self.writes_shard(shard) {
             return Ok(Rewrites { min_generation, ..Rewrites::default() });
         }
         let ObjectUsage { replaced: mut objects, remainders, .. } = self.read_object_usage(&shard.relatives).await?;
@@ -188,7 +212,51 @@ impl Context {
         Ok(units.into_iter().filter_map(|(unit, is_due)| is_due.then_some(unit)).collect())
     }
 
-    async fn list_units(&self, stream: StreamKey, pass: &Pass, rewrites: &Rewrites) -> Result<Vec<Unit>, ArchiveError> {
+    /// Returns the hot ranges of a fork for which every rule has expired, and whose sequences the archive has on other branches.
+    /// The primary's extents do not replace them, and its tombstones have no hashes that could show them to be copies.
+    async fn list_leftover_units(
+        &self,
+        stream: StreamKey,
+        pass: &Pass,
+        rewrites: &Rewrites,
+    ) -> Result<Vec<Unit>, ArchiveError> {
+        let Some(plan) = pass.retention.as_ref().filter(|_| self.is_forked(stream)) else { return Ok(Vec::new()) };
+        let pass = Pass { received_before: plan.get_earliest_cutoff(), ..pass.clone() };
+        let mut ranges = self.store.list_hot_ranges(&stream, pass.received_before).await?;
+        ranges.retain(|(_, sequences)| self.store.get_archived_sequences(&stream).covers(*sequences));
+        let mut units =
+            if ranges.is_empty() { Vec::new() } else { self.list_due_units(stream, &pass, rewrites).await? };
+        units.retain(|unit| ranges.contains(&(unit.branch, unit.sequences)));
+        Ok(units)
+    }
+
+    async fn list_units(
+        &self,
+        shard: &ShardView,
+        stream: StreamKey,
+        pass: &Pass,
+        rewrites: &Rewrites,
+    ) -> Result<Vec<Unit>, ArchiveError> {
+        match &pass.copied {
+            Some((extent, _)) if extent.summary.stream != stream => Ok(Vec::new()),
+            Some((extent, sequences)) => {
+                let extents = self.store.list_extents(&stream).await?;
+                let indexed = extents.iter().find(|(_, it)| get_extent_id(it) == get_extent_id(extent));
+                let create_unit =
+                    |range: &SequenceRange| Some(Unit::new(stream, indexed?.0, *range, extent.generation + 1));
+                Ok(sequences.get_ranges().iter().filter_map(create_unit).collect())
+            }
+            None if self.writes_shard(shard) => self.list_due_units(stream, pass, rewrites).await,
+            None => self.list_leftover_units(stream, pass, rewrites).await,
+        }
+    }
+
+    async fn list_due_units(
+        &self,
+        stream: StreamKey,
+        pass: &Pass,
+        rewrites: &Rewrites,
+    ) -> Result<Vec<Unit>, ArchiveError> {
         let (mut units, plan) = (Vec::new(), self.create_stream_plan(pass, stream).await?);
         if !rewrites.objects.is_empty() {
             units = self.list_cold_units(stream, plan.as_ref(), rewrites).await?;
@@ -203,18 +271,7 @@ impl Context {
             }
         }
         for (branch, sequences) in hot_ranges {
-            let (plan, replaced) = (plan.clone(), Vec::new());
-            units.push(Unit {
-                stream,
-                branch,
-                sequences,
-                generation: rewrites.min_generation,
-                replaced,
-                plan,
-                receipt: Timestamp::MAX,
-                proof_sequences: SequenceSet::default(),
-                deleted: None,
-            });
+            units.push(Unit { plan: plan.clone(), ..Unit::new(stream, branch, sequences, rewrites.min_generation) });
         }
         if let Some(plan) = plan.filter(|plan| plan.plan.default_cutoff.is_some()) {
             for unit in &mut units {
@@ -326,7 +383,7 @@ impl Context {
             })
         };
         stream::iter(self.list_shard_streams(shard))
-            .then(move |stream| self.list_units(stream, pass, rewrites))
+            .then(move |stream| self.list_units(shard, stream, pass, rewrites))
             .map_ok(move |units| stream::iter(units).flat_map(read_unit))
             .try_flatten()
     }

@@ -142,7 +142,12 @@ impl Context {
             let damaged = progress.damage.iter().filter(|report| report.kind == DamageKind::Archive);
             let damaged = BTreeSet::from_iter(damaged.map(|report| &report.path));
             extents.retain(|extent| damaged.contains(&extent.object.path));
-            self.declare_losses(&collect_sequences(&extents)).await?;
+            // Destroyed blocks are given up only for a resent copy, because an operator can still restore the file.
+            let mut unreachable = Vec::new();
+            for extent in &extents {
+                unreachable.extend(self.has_damaged_root(extent).await?.then_some(extent));
+            }
+            self.declare_losses(&collect_sequences(unreachable)).await?;
         }
         Ok(())
     }

@@ -62,8 +62,13 @@ impl WindowExpiry {
         Some(expiry)
     }
 
-    /// States this of `stream` in `record`, which has the defects of its findings.
-    pub(crate) fn add_to_record(&self, StreamKey { chain, class, .. }: StreamKey, record: &mut RobotRecord) {
+    /// States this of `stream` in `record`, which has the defects of its findings. The chain's sealed entries precede `sealed_end`.
+    pub(crate) fn add_to_record(
+        &self,
+        StreamKey { chain, class, .. }: StreamKey,
+        sealed_end: u64,
+        record: &mut RobotRecord,
+    ) {
         let Some(index) = record.chains.iter().position(|it| it.id == chain) else { return };
         for &(undated_sequence, Window { from, to }) in &self.spans {
             let from = from.max(match class {
@@ -77,9 +82,6 @@ impl WindowExpiry {
                 record.expired_spans.push(span);
             }
         }
-        if class != StreamClass::Sealed {
-            return;
-        }
         let mut causes = Vec::from_iter(self.earlier_hole_end.map(|last| (Reason::NotSealed, 0, last)));
         let losses = record.defects.iter().filter(|it| (it.chain, it.reason) == (chain, Reason::RecorderLoss));
         let losses = SequenceSet::from_iter(losses.map(|it| SequenceRange::new(it.first_sequence, it.last_sequence)));
@@ -87,6 +89,12 @@ impl WindowExpiry {
         for range in unaffected.get_ranges().iter().filter(|range| losses.overlaps(**range)) {
             let last = if range.last == SequenceRange::ALL.last { u64::MAX } else { range.last };
             causes.push((Reason::Expired, range.first, last));
+        }
+        if class != StreamClass::Sealed {
+            // The tombstones of another class do not explain the open end of the trunk.
+            let has_other_cause = (record.defects.iter())
+                .any(|it| it.chain == chain && it.reason != Reason::Expired && it.last_sequence >= sealed_end);
+            causes = Vec::from_iter((!has_other_cause).then_some((Reason::NotSealed, sealed_end, u64::MAX)));
         }
         for (reason, first_sequence, last_sequence) in causes {
             let cause = DefectRecord { chain, reason, first_sequence, last_sequence };

@@ -50,7 +50,8 @@ pub(crate) struct Omissions {
     discontinuities: BTreeMap<ChainId, (u64, u64)>,
     /// The entries that the archive did not serve, and whether each range has retained ones.
     unreadable: Vec<(DefectRecord, bool)>,
-    expiries: Vec<(StreamKey, WindowExpiry)>,
+    /// The arguments of [`WindowExpiry::add_to_record`].
+    expiries: Vec<(StreamKey, u64, WindowExpiry)>,
 }
 
 impl Omissions {
@@ -67,8 +68,7 @@ impl Omissions {
         !self.unreadable.is_empty()
     }
 
-    fn add_lookup(&mut self, stream @ StreamKey { chain, class, .. }: StreamKey, views: &StreamViews) {
-        self.expiries.extend(views.iter_searches().filter_map(|search| Some((stream, search.expiry.clone()?))));
+    fn add_lookup(&mut self, StreamKey { chain, class, .. }: StreamKey, views: &StreamViews) {
         for (range, has_retained) in views.list_unreadable() {
             let unreadable = (describe_unreadable(chain, range), has_retained);
             if !self.unreadable.contains(&unreadable) {
@@ -93,7 +93,9 @@ impl Omissions {
     pub(crate) fn add_to_evidence(&self, evidence: &mut RobotEvidence) {
         evidence.record.defects.extend(&self.undated);
         evidence.record.defects.extend(self.unreadable.iter().map(|(defect, _)| defect));
-        self.expiries.iter().for_each(|(stream, expiry)| expiry.add_to_record(*stream, &mut evidence.record));
+        self.expiries
+            .iter()
+            .for_each(|(stream, end, expiry)| expiry.add_to_record(*stream, *end, &mut evidence.record));
         let mut add_finding = |kind, chain, first, last, detail| {
             evidence.findings.push(FindingRecord {
                 id: None,
@@ -185,6 +187,10 @@ impl RobotPlan {
             plan.lacks_loss_declaration |=
                 views.iter_searches().map(|it| it.lacks_loss_declaration).min() == Some(true);
             plan.spans_window |= views.spans_window();
+            for expiry in views.iter_searches().filter_map(|search| search.expiry.clone()) {
+                let sealed = streams.iter().find(|(it, _)| *it == StreamKey { class: StreamClass::Sealed, ..*stream });
+                plan.omissions.expiries.push((*stream, sealed.map_or(0, |(_, it)| it.get_end_sequence()), expiry));
+            }
             plan.omissions.add_lookup(*stream, views);
             plan.has_subjects |= views.iter_searches().any(|search| search.has_subjects);
             plan.payload_bytes += views.iter_searches().map(|search| search.payload_bytes).max().unwrap_or(0);

@@ -81,6 +81,11 @@ impl StreamViews {
         self.iter_lookups().filter_map(|view| view.search.as_deref())
     }
 
+    /// Returns the sequence after the last entry that any replica holds.
+    pub(crate) fn get_end_sequence(&self) -> u64 {
+        self.iter_lookups().flat_map(|view| &view.ranges).map(|range| range.sequences.last + 1).max().unwrap_or(0)
+    }
+
     /// Returns whether a replica holds one unbroken run from before the window to after it, without an omitted entry.
     pub(crate) fn spans_window(&self) -> bool {
         self.iter_searches()

@@ -170,6 +170,10 @@ async fn compare_and_queue(
     if awaits_original {
         tickets = reader.tables.queues.get_all_tickets();
     }
+    let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
+    if outcome == InsertOutcome::Duplicate && reader.get_archived_sequences(&stream).overlaps(sequences) {
+        confirm_archived(reader.clone(), vec![(stream, sequences)]).await?;
+    }
     let Some(branch) = conflict else {
         return Ok((outcome, tickets));
     };

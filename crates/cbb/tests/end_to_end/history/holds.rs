@@ -99,3 +99,73 @@ async fn zone_hold_keeps_what_a_forked_robot_elsewhere_cites() {
 async fn zone_hold_keeps_what_a_robot_cites_before_it_forks() {
     assert_zone_hold_keeps_cause_of_robot_elsewhere(true).await;
 }
+
+#[tokio::test]
+async fn hold_fails_only_while_an_unreachable_node_has_an_uncommitted_expiry() {
+    use super::faulty_proxy::{Fault, FaultyProxy};
+    for (fault, status, message) in
+        [(None, 0, "already expired"), (Some(Fault::StalledCommit), 1, "not in the catalogue")]
+    {
+        let Some(store) = super::seaweed::Seaweed::start(false).await else { return };
+        let (proxy, url) = FaultyProxy::start(&store).await;
+        let cluster = start_with_robots(&format!("{NO_ARCHIVE}{}", store.format_settings(&url)), &["cart"]).await;
+        let incident = Incident::record(&cluster, &[json!({"type": "lidar", "payload": 1})]).await;
+        archive_everything(&cluster).await;
+        advance_clocks(&cluster, 2).await;
+        cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
+        proxy.set_fault(fault);
+        let mut command = cluster.build_command("retention apply".split(' ')).spawn().unwrap();
+        let find_expiry =
+            async || cluster.run("retention list --format json").await.parse_json()["expiries"].get(0).cloned();
+        let expiry = wait_until("the expiry is logged", find_expiry).await;
+        match fault {
+            Some(_) => command.kill().await.unwrap(),
+            None => assert!(command.wait().await.unwrap().success()),
+        }
+        for index in 0..3 {
+            if expiry["node"] == format!("node-{}", index + 1) {
+                cluster.nodes.kill_node(index).await.unwrap();
+            }
+        }
+        cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_error(status, message);
+    }
+}
+
+/// Has `cart` record until its earlier events are outside the margin of a hold, and returns the time.
+async fn record_past_hold_margin(cluster: &TestCluster) -> Timestamp {
+    for _ in 0..4 {
+        record_with(cluster, "cart", "", &[json!({"type": "tick"})]).await;
+    }
+    crate::investigation::wait_for_event_age(cluster, "--include-system", 6).await;
+    Timestamp::now()
+}
+
+#[tokio::test]
+async fn hold_keeps_the_location_of_a_parked_robot() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &create_events("lidar")).await;
+    record_with(&cluster, "cart", "", &[json!({"type": "park", "pose": {"x": 100, "y": 0, "heading": 0}})]).await;
+    let selection =
+        format!("{} --near 0,0,5", close_window(&cluster, record_past_hold_margin(&cluster).await, &["cart"]).await);
+    cluster.run(&format!("hold create claim {selection}")).await.assert_success();
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    assert_eq!(run_query(&cluster, &selection).await["elsewhere"], json!(["cart"]));
+}
+
+#[tokio::test]
+async fn held_window_of_a_revoked_robot_is_not_expired() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    cluster.run("robot revoke cart").await.assert_success();
+    let start = record_past_hold_margin(&cluster).await;
+    record_with(&cluster, "cart", "", &[json!({"type": "brake", "payload": 1})]).await;
+    let selection = format!("--site plant --from {start} --to {} --type brake", Timestamp::now());
+    cluster.run(&format!("hold create claim {selection}")).await.assert_success();
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    let answer = run_query(&cluster, &selection).await;
+    assert_eq!(list_types(&answer["events"]), ["brake"]);
+    assert_eq!(list_reasons(&answer), ["cart not_sealed"]);
+    assert_eq!(list_reasons(&export_and_verify(&cluster, &selection).await), ["cart not_sealed"]);
+}

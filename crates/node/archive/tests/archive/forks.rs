@@ -11,12 +11,16 @@ use cbb_storage::{Priority, Store, StoreConfig};
 use object_store::memory::InMemory;
 
 use crate::passes::archive_records;
-use crate::single_node::open_node;
+use crate::single_node::{SingleShard, open_node_in};
 
 async fn open_empty_node(objects: &Arc<InMemory>, seed: u64) -> (Store, Archive) {
+    open_empty_node_in(SingleShard::default(), objects, seed).await
+}
+
+async fn open_empty_node_in(cluster: SingleShard, objects: &Arc<InMemory>, seed: u64) -> (Store, Archive) {
     let platform = create_memory_platform(&MemoryFileSystem::default(), seed);
     let config = StoreConfig { cold_cache_bytes: 0, ..StoreConfig::new("/store") };
-    open_node(platform, config, Backend::new_shared(objects.clone(), ""), ArchiveOptions::default()).await
+    open_node_in(cluster, platform, config, Backend::new_shared(objects.clone(), ""), ArchiveOptions::default()).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -138,6 +142,29 @@ async fn replica_that_received_a_fork_in_any_order_keeps_no_hot_block() {
         assert_eq!(store.list_hot_ranges(&chain.stream, Timestamp::MAX).await.unwrap(), [], "step={step}");
         assert_eq!(read_stream(&store, &chain.stream).await.unwrap().len(), records.len(), "step={step}");
         assert_eq!(archive.scrub(|_| ()).await.unwrap().damage, [], "step={step}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_deletes_the_blocks_of_a_fork_that_expired_before_it_compared_them() {
+    let (chain, plan) = (TestChain::generate(0, 100), crate::retention::create_plan(Timestamp::MAX - 1));
+    let mut records = [&chain.build_records(10)[..9], &chain.fork_at(20).build_records(10)[2..]].concat();
+    records.sort_by_key(|record| record.get_summary().range);
+    for step in 1..records.len() {
+        let objects = Arc::new(InMemory::new());
+        let secondary = SingleShard { is_secondary: true, ..SingleShard::default() };
+        let nodes = [open_empty_node(&objects, 0).await, open_empty_node_in(secondary, &objects, 1).await];
+        nodes[0].0.insert(records.clone(), Priority::Bulk).await.unwrap();
+        for index in 0..records.len() {
+            nodes[1].0.insert(vec![records[index * step % records.len()].clone()], Priority::Live).await.unwrap();
+        }
+        for (store, archive) in nodes.iter().chain(&nodes) {
+            archive.apply_retention(plan.clone(), false, |_| ()).await.unwrap();
+            archive.release_copies().await.unwrap();
+            let kept_records = read_stream(store, &chain.stream).await.unwrap();
+            assert!(kept_records.iter().all(|record| record.get_summary().payload_bytes == 0), "step={step}");
+            assert_eq!(archive.scrub(|_| ()).await.unwrap().damage, [], "step={step}");
+        }
     }
 }
 

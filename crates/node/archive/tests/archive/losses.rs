@@ -159,34 +159,89 @@ async fn retention_keeps_the_headers_that_the_proof_of_a_lost_entry_needs() {
     assert_eq!(list_runs(&node.store, &chain, |record| !record.is_tombstone()).await, [(30, 49), (99, 99)]);
 }
 
-/// Destroys the only block of an extent and not its root, and inserts a copy of its first record.
-async fn insert_copy_of_destroyed_block() -> (Store, Archive, TestChain) {
-    let cluster = SingleShard { expects_damage: true, ..SingleShard::default() };
-    let (losses, chain) = (cluster.losses.clone(), TestChain::generate(0, 1000));
-    let (store, archive, objects) = open_node_with_objects(cluster).await;
-    archive_records(&store, &archive, chain.build_records(100)).await;
-    for prefix in ["objects", "parity"] {
-        let path = find_path(&objects, prefix).await;
-        let mut bytes = objects.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
-        bytes[10] ^= 1;
-        objects.put(&path, bytes.into()).await.unwrap();
-    }
-    let outcomes = store.insert(vec![chain.build_record(0, 99)], Priority::Bulk).await.unwrap();
-    assert_eq!((outcomes, losses.lock().len()), (vec![InsertOutcome::Stored], 0));
-    (store, archive, chain)
+/// Archives `records`, destroys the first block of the object and not its root, and returns the original object.
+async fn open_with_destroyed_block(records: Vec<StoredRecord>) -> NodeWithLoss {
+    let (store, archive, objects) =
+        open_node_with_objects(SingleShard { expects_damage: true, ..SingleShard::default() }).await;
+    archive_records(&store, &archive, records).await;
+    let path = find_path(&objects, "objects").await;
+    let bytes = objects.get(&path).await.unwrap().bytes().await.unwrap();
+    objects.put(&path, [&bytes[..10], &[!bytes[10]], &bytes[11..]].concat().into()).await.unwrap();
+    objects.delete(&find_path(&objects, "parity").await).await.unwrap();
+    NodeWithLoss { store, archive, objects, path, bytes }
+}
+
+/// Returns records that form one block up to sequence 499, and one after it.
+fn build_two_blocks(chain: &TestChain) -> Vec<StoredRecord> {
+    let mut records = chain.build_records(100);
+    records[4] = crate::retention::set_receipt(records[4].clone(), chain.time);
+    records
 }
 
 #[tokio::test(start_paused = true)]
-async fn copy_of_a_destroyed_block_is_kept_and_is_no_fork() {
-    let (store, _archive, chain) = insert_copy_of_destroyed_block().await;
-    assert!(!matches!(store.find_fork(&chain.stream).await, Ok(Some(_))));
-    let page = store.read_branch(&chain.stream, 1, SequenceRange::ALL, usize::MAX).await.unwrap();
+async fn copy_of_a_destroyed_block_is_served_with_any_boundaries() {
+    let chain = TestChain::generate(0, 1000);
+    for (first, last, expected) in [
+        (0, 99, &[(0, 99), (500, 999)][..]),
+        (0, 499, &[(0, 999)]),
+        (450, 550, &[(450, 999)]),
+        (300, 999, &[(300, 999)]),
+    ] {
+        let node = open_with_destroyed_block(build_two_blocks(&chain)).await;
+        // A robot resends a record whose insert has failed.
+        if node.store.insert(vec![chain.build_record(first, last)], Priority::Bulk).await.is_err() {
+            node.store.insert(vec![chain.build_record(first, last)], Priority::Bulk).await.unwrap();
+        }
+        for _ in 0..2 {
+            let records = read_stream(&node.store, &chain.stream).await.unwrap();
+            let sequences = cbb_format::SequenceSet::from(list_ranges(&records));
+            assert_eq!(Vec::from_iter(sequences.get_ranges().iter().map(|it| (it.first, it.last))), expected);
+            assert!(!node.store.list_streams(chain.stream.robot)[0].is_forked);
+            archive_records(&node.store, &node.archive, Vec::new()).await;
+            assert_eq!(node.count_damage_reports().await, usize::from(expected != [(0, 999)]), "first={first}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn returned_object_fills_the_rest_of_a_partly_resent_block() {
+    let chain = TestChain::generate(0, 1000);
+    let node = open_with_destroyed_block(build_two_blocks(&chain)).await;
+    node.store.insert(vec![chain.build_record(400, 499)], Priority::Bulk).await.unwrap();
+    assert_eq!(node.count_damage_reports().await, 1);
+    let plan = RetentionPlan { type_cutoffs: [("pose".into(), Timestamp::MAX - 1)].into(), ..RetentionPlan::default() };
+    for expected in [(400, 999), (0, 999)] {
+        assert!(node.archive.apply_retention(plan.clone(), false, |_| ()).await.unwrap().expiry.has_deletion());
+        assert_eq!(list_runs(&node.store, &chain, |_| true).await, [expected]);
+        node.restore_object().await;
+        wait_for_polls().await;
+    }
+    assert_eq!(node.count_damage_reports().await, 0);
+}
+
+/// Inserts a copy of the first record of a forked chain whose first block is destroyed.
+async fn insert_copy_into_damaged_fork() -> (NodeWithLoss, TestChain) {
+    let chain = TestChain::generate(0, 1000);
+    let records = [build_two_blocks(&chain), vec![chain.fork_at(900).build_record(900, 999)]].concat();
+    let node = open_with_destroyed_block(records).await;
+    let outcomes = node.store.insert(vec![chain.build_record(0, 99)], Priority::Bulk).await.unwrap();
+    assert_eq!(outcomes, [InsertOutcome::Stored]);
+    (node, chain)
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_destroyed_block_of_a_fork_is_kept() {
+    let (node, chain) = insert_copy_into_damaged_fork().await;
+    let page = node.store.read_branch(&chain.stream, 1, SequenceRange::new(0, 99), usize::MAX).await.unwrap();
     assert_eq!(list_ranges(&page.records), [SequenceRange::new(0, 99)]);
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the copy is not served")]
-async fn known_issue_copy_of_a_destroyed_block_is_not_served() {
-    let (store, _archive, chain) = insert_copy_of_destroyed_block().await;
-    store.read_records(&chain.stream, SequenceRange::new(0, 99), usize::MAX).await.expect("the copy is not served");
+async fn known_issue_copy_of_a_destroyed_block_of_a_fork_is_not_served() {
+    let (node, chain) = insert_copy_into_damaged_fork().await;
+    node.store
+        .read_records(&chain.stream, SequenceRange::new(0, 99), usize::MAX)
+        .await
+        .expect("the copy is not served");
 }

@@ -18,6 +18,8 @@ pub const ROBOT_COUNT: u32 = 8;
 #[derive(Default)]
 pub struct SingleShard {
     pub archive_id: OnceLock<u64>,
+    /// Whether another node is the primary.
+    pub is_secondary: bool,
     /// Whether repaired damage is no failure.
     pub expects_repairs: bool,
     /// Whether any damage is no failure.
@@ -50,7 +52,7 @@ impl Cluster for SingleShard {
             return Vec::new();
         }
         let (id, robots) = (ShardId(1), (0..ROBOT_COUNT).map(RobotId).collect());
-        vec![ShardView { id, robots, ancestors: Vec::new(), relatives: vec![id], is_primary: true }]
+        vec![ShardView { id, robots, ancestors: Vec::new(), relatives: vec![id], is_primary: !self.is_secondary }]
     }
 
     fn get_archive_id(&self) -> Option<u64> {

@@ -105,7 +105,7 @@ pub async fn match_expired_entries(
     };
     let summarize = move || segments.iter().map(|bytes| summarize_segment(robot, bytes)).collect();
     let request = MatchExpiredEntries(node.platform.run_blocking(WorkClass::Repair, summarize).await);
-    for found in call_replicas(node, &[shard], &request, CALL_TIMEOUT).await? {
+    for found in call_replicas(node, &[shard], &request, CALL_TIMEOUT).await?.into_values() {
         matches.iter_mut().zip(found).for_each(|(result, found)| *result = found.max(*result));
     }
     Ok(matches)

@@ -3,12 +3,13 @@
 //! No expiry is logged after the hold. But an earlier one may not be in the catalogue yet, a node may not have
 //! imported it, and without an archive only some replicas may have applied it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::HoldSelection;
+use cbb_control_state::{HoldSelection, Shard};
 use cbb_evidence::Reason;
+use cbb_format::{NANOSECONDS_PER_SECOND, NodeId};
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,9 @@ use super::replica_calls::{call_replicas, may_have_expired_entries};
 use crate::Node;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(25);
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(10);
+/// The uploads of an older pass are deleted as orphans.
+const MAX_PENDING_AGE_NS: i64 = 86_400 * NANOSECONDS_PER_SECOND;
 
 #[derive(Serialize, Deserialize)]
 enum CheckHold {
@@ -49,15 +53,45 @@ pub(super) fn register_handler(node: &Arc<Node>) {
 /// Returns the robots of the committed `hold` that any replica calls expired. It fails unless a majority of
 /// each of their shards answers.
 pub async fn list_expired_robots(node: &Node, hold: HoldSelection) -> Result<BTreeSet<String>, String> {
-    let (state, mut robots) = (node.control.get_state(), BTreeSet::new());
+    let state = node.control.get_state();
     if !may_have_expired_entries(&state) {
-        return Ok(robots);
+        return Ok(BTreeSet::new());
     }
     // A robot keeps its shard when it moves to another site.
     let shard_ids = BTreeSet::from_iter(list_held_robots(&state, &hold).iter().map(|robot| robot.shard));
     let shards = Vec::from_iter(shard_ids.into_iter().filter_map(|id| state.shards.get(id)));
-    for request in [CheckHold::WaitForExpiries, CheckHold::ListExpiredRobots(hold)] {
-        robots.extend(call_replicas(node, &shards, &request, CALL_TIMEOUT).await?.into_iter().flatten());
+    let idle_nodes =
+        call_replicas(node, &shards, &CheckHold::WaitForExpiries, CALL_TIMEOUT).await?.into_keys().collect();
+    let check = tokio::time::timeout(CATALOG_TIMEOUT, check_logged_expiries(node, &shards, idle_nodes)).await;
+    check.map_err(|_| format!("the archive's catalogue was not read in {CATALOG_TIMEOUT:?}"))??;
+    let replies = call_replicas(node, &shards, &CheckHold::ListExpiredRobots(hold), CALL_TIMEOUT).await?;
+    Ok(replies.into_values().flatten().collect())
+}
+
+/// Fails if a node other than `idle_nodes` has logged an expiry of `shards`, and can still commit it.
+async fn check_logged_expiries(
+    node: &Node,
+    shards: &[&Arc<Shard>],
+    idle_nodes: BTreeSet<NodeId>,
+) -> Result<(), String> {
+    let (state, archive) = (node.control.get_state(), &node.history.archive);
+    let shard_ids =
+        BTreeSet::from_iter(shards.iter().flat_map(|it| state.list_shard_ancestors(it.id).into_iter().chain([it.id])));
+    let min_time = node.get_wall_time().saturating_sub(MAX_PENDING_AGE_NS);
+    // A node commits one expiry of a shard at a time.
+    for expiry in BTreeMap::from_iter(state.retention.expiries.iter().map(|it| ((it.shard, it.node), it))).into_values()
+    {
+        if archive.is_shared()
+            && shard_ids.contains(&expiry.shard)
+            && !idle_nodes.contains(&expiry.node)
+            && expiry.time >= min_time
+            && !archive.is_expiry_committed(expiry.shard, expiry.catalog_digest).await.map_err(|it| it.to_string())?
+        {
+            return Err(format!(
+                "node {} did not answer, and has logged an expiry that is not in the catalogue",
+                expiry.node
+            ));
+        }
     }
-    Ok(robots)
+    Ok(())
 }

@@ -21,7 +21,7 @@ pub(super) async fn call_replicas<T, R: Rpc<Response = Result<T, String>>>(
     shards: &[&Arc<Shard>],
     request: &R,
     timeout: Duration,
-) -> Result<Vec<T>, String> {
+) -> Result<BTreeMap<cbb_format::NodeId, T>, String> {
     let nodes = BTreeSet::from_iter(shards.iter().flat_map(|shard| shard.list_nodes()));
     let live_nodes = Vec::from_iter(nodes.into_iter().filter(|id| node.control.is_node_live(*id)));
     let calls = Vec::from_iter(live_nodes.iter().map(|id| node.mesh.call(*id, request, timeout)));
@@ -39,5 +39,5 @@ pub(super) async fn call_replicas<T, R: Rpc<Response = Result<T, String>>>(
             return Err(format!("{failure_count} of {replica_count} replicas did not answer: {cause}"));
         }
     }
-    Ok(replies.into_values().collect())
+    Ok(replies)
 }

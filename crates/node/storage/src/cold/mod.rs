@@ -209,6 +209,15 @@ impl Store {
         self.reader.cold.fetch_page(&extent.to_entry(0, Default::default())).await.map(drop)
     }
 
+    /// Returns the entries of the damaged pages and blocks of `extent` that overlap `sequences`. It handles no damage.
+    pub async fn find_extent_damage(
+        &self,
+        extent: &Extent,
+        sequences: &SequenceSet,
+    ) -> Result<SequenceSet, StoreError> {
+        Ok(self.reader.cold.find_damage(extent, sequences).await?)
+    }
+
     /// Like [`Store::verify_extent_root`], for every page and block.
     pub async fn verify_stored_extent(&self, extent: &Extent) -> Result<(), ColdError> {
         self.reader.cold.verify_extent(extent).await.map_err(|failure| failure.1)

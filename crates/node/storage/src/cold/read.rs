@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::{Buf, Bytes};
 use cbb_format::codec::verify_checksum;
-use cbb_format::{SequenceRange, StoredRecord};
+use cbb_format::{SequenceRange, SequenceSet, StoredRecord};
 use cbb_platform::{Platform, WorkClass};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -97,6 +97,23 @@ impl ColdReader {
             level = stream::iter(level).map(check).buffered(MAX_CONCURRENT_SCRUB_READS).try_concat().await?;
         }
         Ok(())
+    }
+
+    /// Returns the entries of those pages and blocks of `extent` that overlap `sequences` and are damaged.
+    pub async fn find_damage(&self, extent: &Extent, sequences: &SequenceSet) -> Result<SequenceSet, ColdError> {
+        let (mut entries, mut damaged) = (vec![extent.to_entry(0, FileId::default())], SequenceSet::default());
+        while let Some(entry) = entries.pop() {
+            let children = match entry.target {
+                Target::ColdBlock { .. } => self.fetch_block(&entry, WorkClass::Repair).await.map(|_| Page::default()),
+                _ => self.fetch_page(&entry).await,
+            };
+            match children {
+                Ok(page) => entries.extend(page.iter().filter(|it| sequences.overlaps(it.get_sequences())).cloned()),
+                Err(ColdError::Damaged(_)) => damaged.insert(entry.get_sequences()),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(damaged)
     }
 
     /// Fetches the children of `parent`, which inherit its object and its layer on this node.

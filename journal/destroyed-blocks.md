@@ -1,0 +1,19 @@
+# A copy of a destroyed block was not served
+
+**Found by.** A review of the archive's losses, by a model
+
+**Symptom.** If an object lost blocks and kept its root, its robot stayed `replicas_unavailable` after it had sent them
+again. A copy that ended in an intact block was discarded as a duplicate.
+
+**Cause.** Only a whole extent could be given up, and a duplicate was confirmed by the root alone.
+
+**Fix.** A resent record is checked against the blocks that it overlaps. If one is beyond repair, the node writes the intact
+blocks with a higher generation, reports the others as `recorder_loss`, and every replica drops the extent. The damaged
+object stays, so a file that is copied back is served again. Substituting the copy on each read was rejected on paper: the
+store would compare that copy with itself, and delete it as archived. The cost is one read of the archive for each resent
+record that is archived. A forked chain is still not repaired, because replicas could assign the copied parts to another
+branch.
+
+**Test.** `copy_of_a_destroyed_block_is_served_with_any_boundaries`,
+`returned_object_fills_the_rest_of_a_partly_resent_block` and
+`known_issue_copy_of_a_destroyed_block_of_a_fork_is_not_served`.
