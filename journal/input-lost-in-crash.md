@@ -32,10 +32,7 @@ That commit had also changed the kill in `covers_a_robot_that_restarted_elsewher
 
 ## What remains
 
-The old zone stays after a power cut, a crash of a process that embeds the library, or an unanswered line that its producer does not
-report. The disk is the same whether or not a change was lost. A fix needs a zone that selects but does not exclude, which is a new record format.
-
-A lost pose leaves the previous one in force until the next. Storing each would add a write to nearly every request.
+This left unanswered lines, poses and power cuts, which [two markers](state-lost-in-crash.md) now cover.
 
 A lost declaration is restored only within one boot of the operating system, and not by salvage, which cannot sign.
 After a reboot its age would need the downtime, which only the wall clock has.
@@ -47,5 +44,4 @@ Such a request waits for one write to the page cache; if the file system hangs, 
 ## Test
 
 `keeps_the_zone_of_an_event_that_a_crash_lost`, `confirms_no_retained_value_whose_successor_was_answered_and_lost_in_a_crash` and
-`names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash`. In `known-issues/cases/`, `zone_change_lost_in_crash_leaves_old_zone.py`,
-`pose_lost_in_crash_leaves_old_pose.py` and `late_event_lost_before_salvage_is_covered.py` are expected to fail.
+`names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash`. In `known-issues/cases/`, `late_event_lost_before_salvage_is_covered.py` is expected to fail.

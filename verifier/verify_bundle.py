@@ -1947,6 +1947,19 @@ def list_lineage(robot: Robot, branch: Branch, window: Interval, version: int) -
     return [e for trunk in trunks for e in trunk.entries] + branch.ancestors + branch.entries
 
 
+def find_unconfirmed_zones(robot: Robot) -> set[bytes]:
+    """Return the hashes of the entries whose zone a lost event can have replaced."""
+    hashes = set()
+    for branch in robot.branches:
+        is_unconfirmed = False
+        for entry in reversed(branch.entries):
+            is_unconfirmed |= entry.type == "cbb.unconfirmed_zone"
+            if is_unconfirmed:
+                hashes.add(entry.hash)
+            is_unconfirmed &= entry.predecessor is not None and entry.type != "cbb.recovery"
+    return hashes
+
+
 def locate_entries(robot: Robot, header: Header, region: Region, version: int) -> int:
     record, selection, window = robot.record, header.selection, header.selection.window
     start = get_service_windows(robot, header)[0].earliest
@@ -1967,6 +1980,7 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
         own = replace(unreported, default=default)
         vehicles: dict[str, Track] = {}
         has_passed_window = False
+        unconfirmed_hashes = find_unconfirmed_zones(robot) if is_strict else set()
         is_zone_of_site = not is_strict or arrival == MIN
         for previous, entry in pairwise([entries[0], *entries]):
             is_before = entry.time.is_before(window)
@@ -1974,12 +1988,12 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
                 for track in (own, unreported, *vehicles.values()):
                     track.add_hole(entry.time)
                 can_lack_vehicles |= not has_passed_window
-            is_overflow = entry.type == "cbb.overflow" and is_before
-            if is_strict and (is_overflow or entry.sequence == 0):
+            follows_loss = entry.type in ("cbb.overflow", "cbb.recovery") and is_before
+            if is_strict and (follows_loss or entry.sequence == 0):
                 own.is_point_linked = False
                 for track in vehicles.values():
                     track.zone, track.overlap, track.is_point_linked = "", UNKNOWN, False
-                if is_overflow:
+                if follows_loss:
                     own.has_all_entries = unreported.has_all_entries = False
             is_new_vehicle = is_of_vehicle(entry) and entry.subjects[0] not in vehicles
             if is_strict and has_passed_window and is_new_vehicle:
@@ -1988,10 +2002,8 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
             changed = entry if entry.predecessor is previous else previous
             is_zone_of_site |= previous.zone != entry.zone and changed.time.latest >= arrival
             track, zone = own, entry.zone
-            if (
-                not (is_zone_of_site or is_of_vehicle(entry))
-                and region.measure_zone(zone) == DISJOINT
-            ):
+            is_known = is_zone_of_site and entry.hash not in unconfirmed_hashes
+            if not (is_known or is_of_vehicle(entry)) and region.measure_zone(zone) == DISJOINT:
                 zone = ""
             if is_of_vehicle(entry):
                 if is_strict and entry.time.latest < arrival:

@@ -4,7 +4,7 @@ use cbb_format::ClockReading;
 
 use crate::to_signed_time;
 
-/// The system entries that affect coverage.
+/// The system entries that affect coverage or location.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum EntryKind {
     /// Any entry that is not listed below.
@@ -16,11 +16,22 @@ pub enum EntryKind {
     Shutdown,
     /// The first entry after the spool refused events.
     Overflow,
+    /// Follows the first entry of a boot whose predecessor can have lost events.
+    Recovery,
+    /// No event has named the zone since the last `Recovery`.
+    UnconfirmedZone,
     /// Declares a loss that began before the preceding entry.
     Loss {
         /// How long before this entry it began, rounded up. `u32::MAX` is unbounded.
         age_ms: u32,
     },
+}
+
+impl EntryKind {
+    /// Returns whether lost events before such an entry can have replaced a pose or a retained value.
+    pub fn follows_lost_events(self) -> bool {
+        matches!(self, Self::Overflow | Self::Recovery)
+    }
 }
 
 /// One entry in a list of entries of one chain, in ascending sequence. The list may skip entries.

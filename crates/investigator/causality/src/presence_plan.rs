@@ -1,6 +1,6 @@
 //! Builds a robot's [`PresenceRecord`] from the summaries and the seals in an index.
 
-use cbb_format::{Seal, Summary, SummaryFlags};
+use cbb_format::{Seal, Summary, SummaryFlags, system};
 
 use crate::geometry::Overlap;
 use crate::narrowing::{has_branches, is_unclean_restart};
@@ -24,7 +24,7 @@ pub struct PoseNeighbours<'a> {
     pub previous: Option<&'a Summary>,
     /// The first summary with a pose after the run.
     pub next: Option<&'a Summary>,
-    /// Whether every entry from `previous` to the run can be read, and none is an overflow.
+    /// Whether every entry from `previous` to the run can be read, and none is an overflow or a recovery.
     pub is_previous_linked: bool,
     /// Whether an entry before the run has a subject. Summaries mix the locations of a bridge's vehicles.
     pub can_be_bridge: bool,
@@ -60,7 +60,9 @@ impl PresencePlanner<'_> {
     ) -> Result<Option<PresenceRecord>, E> {
         let run = self.get_run();
         let needed_flags = SummaryFlags(SummaryFlags::UNMERGED.0 | SummaryFlags::EXPIRED.0);
-        let is_needed = |it: &&Summary| !it.subjects.is_empty() || it.flags.intersects(needed_flags);
+        let is_needed = |it: &&Summary| {
+            !it.subjects.is_empty() || it.flags.intersects(needed_flags) || it.has_type(system::UNCONFIRMED_ZONE)
+        };
         // A bundle reads such a robot and names its expired payloads, so a query must too.
         let needs_proof = self.needs_proof || run.iter().any(|it| it.flags.intersects(SummaryFlags::REDACTED));
         let overlaps = Vec::from_iter(self.regions.iter().map(|region| {
@@ -200,7 +202,7 @@ impl PresencePlanner<'_> {
             let is_recent = |it: &&Summary| last.saturating_sub(it.range.sequences.first) <= MAX_LINKING_ENTRIES;
             let Summary { zones, last_zone, .. } = previous.filter(|_| is_previous_linked).filter(is_recent)?;
             zones.len() == 1
-                && self.get_run().iter().all(|it| it.zones == *zones)
+                && self.get_run().iter().all(|it| it.zones == *zones && !it.has_type(system::RECOVERY))
                 && self.regions[region_index].can_poses_exclude(last_zone)
         };
         Some(IndexedAbsence { region_index, is_conclusive })

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cbb_causality::{ChainEntry, EntryKind, Timeline};
-use cbb_format::system::SystemEvent;
+use cbb_format::system::{self, SystemEvent};
 use cbb_format::{ChainId, Hash, Header, SequenceRange, SequenceSet, StreamClass};
 use cbb_spill::SpillVec;
 
@@ -246,6 +246,7 @@ impl Linker<'_> {
 
     fn mark_system_entries(&mut self) {
         for LoadedSegment { segment, decoded, .. } in self.segments {
+            let mut kinds = Vec::new();
             for (row, event) in decoded.get_system_events() {
                 let kind = match event {
                     SystemEvent::Shutdown => EntryKind::Shutdown,
@@ -260,7 +261,16 @@ impl Linker<'_> {
                     }
                     _ => continue,
                 };
-                let token = decoded.get_token(*row);
+                kinds.push((*row, kind));
+            }
+            let markers =
+                [(system::RECOVERY, EntryKind::Recovery), (system::UNCONFIRMED_ZONE, EntryKind::UnconfirmedZone)];
+            for (name, kind) in markers.into_iter().filter(|(name, _)| decoded.list_types().any(|it| it == *name)) {
+                let rows = (0..decoded.get_entry_count()).filter(|&row| decoded.get_entry(row).event_type() == name);
+                kinds.extend(rows.map(|row| (row, kind)));
+            }
+            for (row, kind) in kinds {
+                let token = decoded.get_token(row);
                 if let Some(position) =
                     find_entry(&self.branches, self.segments, segment.chain, token.sequence, token.hash)
                 {

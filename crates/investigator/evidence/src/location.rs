@@ -7,7 +7,7 @@ use cbb_causality::{
     Region, Tracker, Window,
 };
 use cbb_format::system::is_system_type;
-use cbb_format::{ChainId, Pose};
+use cbb_format::{ChainId, Pose, SequenceRange, SequenceSet};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::chain::Branch;
@@ -48,6 +48,20 @@ impl<'a> Event<'a> {
     pub fn get_vehicle(&self) -> Option<&'a str> {
         get_vehicle(self.get_entry())
     }
+}
+
+/// Returns the entries of `branch` whose zone an event that was lost in an unclean restart can have replaced.
+fn find_unconfirmed_zones(branch: &Branch) -> SequenceSet {
+    let (mut sequences, mut first) = (SequenceSet::default(), branch.entries.first().map_or(0, |it| it.sequence));
+    for entry in &branch.entries {
+        if !entry.is_linked || entry.kind == EntryKind::Recovery {
+            first = entry.sequence;
+        }
+        if entry.kind == EntryKind::UnconfirmedZone {
+            sequences.insert(SequenceRange::new(first, entry.sequence));
+        }
+    }
+    sequences
 }
 
 /// Reads the locations in the entries of one robot.
@@ -213,6 +227,7 @@ impl<'a> Locator<'a> {
         let (mut is_zone_of_site, mut previous) = (!is_strict || arrival == i64::MIN, None::<(&str, Interval)>);
         for (branch, count) in lineage {
             let is_first_chain = self.robot.record.chains.first().is_some_and(|chain| chain.id == branch.chain);
+            let unconfirmed = find_unconfirmed_zones(branch);
             for index in 0..count {
                 let (entry, time) =
                     (self.robot.get_entry(branch.locations[index]), branch.timeline.times[index].interval);
@@ -223,11 +238,11 @@ impl<'a> Locator<'a> {
                         vehicles.values_mut().chain([&mut own]).for_each(Tracker::add_unsearched_entries);
                     }
                 }
-                let is_overflow = branch.entries[index].kind == EntryKind::Overflow && time.is_before(window);
-                if is_strict && (is_overflow || entry.header().sequence == 0) {
+                let follows_loss = branch.entries[index].kind.follows_lost_events() && time.is_before(window);
+                if is_strict && (follows_loss || entry.header().sequence == 0) {
                     vehicles.values_mut().for_each(Tracker::clear_zone);
                     vehicles.values_mut().chain([&mut own]).for_each(Tracker::unlink_pose);
-                    if is_overflow {
+                    if follows_loss {
                         [&mut own, &mut unreported].into_iter().for_each(Tracker::unlink_history);
                     }
                 }
@@ -240,8 +255,9 @@ impl<'a> Locator<'a> {
                     let change_time = if branch.follows_predecessor(index) { time } else { previous_time };
                     zone != entry.zone() && change_time.latest >= arrival
                 });
-                let is_outdated =
-                    !is_zone_of_site && get_vehicle(entry).is_none() && region.excludes_zone(entry.zone());
+                let is_outdated = (!is_zone_of_site || (is_strict && unconfirmed.contains(entry.header().sequence)))
+                    && get_vehicle(entry).is_none()
+                    && region.excludes_zone(entry.zone());
                 let tracker = match get_vehicle(entry) {
                     Some(_) if is_strict && time.latest < arrival => continue,
                     Some(name) => vehicles.entry(name).or_insert_with(|| unreported.clone()),

@@ -50,7 +50,7 @@ impl DecodedRobot {
         positions
     }
 
-    /// Returns a finding for each chain with retained context that an overflow, a hole or a new chain separates from the window.
+    /// Returns a finding for each chain with retained context that lost events, a hole or a new chain separates from the window.
     ///
     /// Loaded entries do not show a hole outside the window, so the recorder states the last one as a finding of this kind.
     pub(crate) fn list_unconfirmed_retained(&self, header: &EvidenceHeader) -> Vec<FindingRecord> {
@@ -60,10 +60,13 @@ impl DecodedRobot {
         let describe_branch = |positions: &[Position]| {
             let branch = &self.branches[positions[0].branch];
             let entries = &branch.entries[..branch.count_entries_before(window)];
-            let overflow = entries.iter().rfind(|entry| entry.kind == EntryKind::Overflow);
+            let loss = entries.iter().rfind(|entry| entry.kind.follows_lost_events());
             let holes = self.findings.iter().filter(|it| (it.kind, it.chain) == (kind, Some(branch.chain)));
             let (end, cause) = [
-                overflow.map(|entry| (entry.sequence, "the robot dropped events")),
+                loss.map(|entry| match entry.kind {
+                    EntryKind::Recovery => (entry.sequence, "the robot restarted without a shutdown"),
+                    _ => (entry.sequence, "the robot dropped events"),
+                }),
                 holes.clone().filter_map(|it| it.last_sequence).max().map(|sequence| (sequence, "entries are missing")),
                 (!self.can_be_current(branch, window)).then_some((u64::MAX, "the robot started another chain")),
             ]

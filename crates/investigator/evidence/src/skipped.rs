@@ -1,7 +1,7 @@
 //! Entries that a node leaves unread, and what they contribute to the time bounds of others.
 
 use cbb_causality::{Anchor, ChainEntry, ClockPolicy, Timeline, estimate_times, to_signed_time};
-use cbb_format::{AnchorSummary, NameHash, SequenceSet, Summary, SummaryFlags, system};
+use cbb_format::{AnchorSummary, SequenceSet, Summary, SummaryFlags, system};
 use cbb_spill::SpillVec;
 use serde::{Deserialize, Serialize};
 
@@ -31,10 +31,12 @@ impl SkippedEntries {
 
     /// Returns whether `summary` links its neighbours regularly, and shows every clock reading of its entries.
     pub fn can_skip([previous, summary, next]: [&Summary; 3]) -> bool {
-        let has_type = |name| summary.types.contains(&NameHash::new(name));
+        let has_type = |name| summary.has_type(name);
         // A summary lacks an anchor whose node key was unknown at ingest.
         let has_unknown_clocks = has_type(system::CLOCK) || (summary.anchors.is_empty() && has_type(system::ANCHOR));
-        !has_unknown_clocks && [[previous, summary], [summary, next]].into_iter().all(Self::is_continued_regularly)
+        !has_unknown_clocks
+            && !has_type(system::RECOVERY)
+            && [[previous, summary], [summary, next]].into_iter().all(Self::is_continued_regularly)
     }
 
     /// Adds the entries of `summary`, the last of which is not later than `latest`.

@@ -105,14 +105,15 @@ impl StreamPlanner {
 
     /// Returns the entries of the records whose metadata does not say enough.
     pub fn list_needed_records(&self) -> SequenceSet {
-        let [anchor_type, heartbeat_type] = [system::ANCHOR, system::HEARTBEAT].map(NameHash::new);
+        let anchor_type = NameHash::new(system::ANCHOR);
+        let uncounted_types = [system::HEARTBEAT, system::UNCONFIRMED_ZONE].map(NameHash::new);
         let needs_headers = |&index: &usize| {
             let (record, summary) = (&self.records[index], &self.records[index].summary);
             let span_ns = summary.last.monotonic_time - summary.first.monotonic_time;
             !self.criteria.types.is_empty()
                 || summary.flags != SummaryFlags::default()
                 || summary.citation_count != record.iter_citation_digests().len() as u64
-                || summary.types.contains(&heartbeat_type)
+                || uncounted_types.iter().any(|name| summary.types.contains(name))
                 || (summary.citation_count > 0 && self.rare_types.iter().any(|name| summary.types.contains(name)))
                 || (summary.types.contains(&anchor_type) && span_ns >= SINGLE_ANCHOR_SPAN_NS)
         };

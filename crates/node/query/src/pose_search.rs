@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cbb_causality::{MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES, PoseNeighbours, Region, Window};
-use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
+use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags, system};
 use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex, StreamStatus};
 
 /// The poses around the blocks that span a window.
@@ -14,7 +14,7 @@ pub(crate) struct PoseSearch<'a> {
     regions: &'a [Region<'a>],
     /// When the robot was in the site. Its other poses have the coordinates of another.
     placement: Window,
-    /// Whether an overflow or a tombstone lies between `previous_pose` and the blocks.
+    /// Whether an overflow, a recovery or a tombstone lies between `previous_pose` and the blocks.
     has_discontinuity: bool,
     /// The entries of those blocks; `None` if there is nothing to search.
     span: Option<SequenceRange>,
@@ -55,8 +55,9 @@ impl<'a> PoseSearch<'a> {
                 let first = search.previous_pose.as_ref().map(|block| block.range.sequences.first);
                 if let Some(first) = first.filter(|first| last - first <= MAX_LINKING_ENTRIES) {
                     let flags = SummaryFlags(SummaryFlags::OVERFLOW.0 | SummaryFlags::EXPIRED.0);
-                    let block =
-                        index.find_last_block(SequenceRange::new(first, last), |it| it.flags.intersects(flags))?;
+                    let block = index.find_last_block(SequenceRange::new(first, last), |it| {
+                        it.flags.intersects(flags) || it.has_type(system::RECOVERY)
+                    })?;
                     search.has_discontinuity = block.is_some();
                 }
             }
@@ -122,8 +123,9 @@ impl<'a> PoseSearch<'a> {
         let zone_sets = || run.chunk_by(|left, right| left.zones == right.zones);
         // After a move, the zone can be that of the old site, and then decides nothing.
         let has_moved = self.placement.from > i64::MIN;
+        let can_be_outdated = has_moved || run.iter().any(|it| it.has_type(system::UNCONFIRMED_ZONE));
         let needs_poses =
-            self.regions.iter().any(|region| has_moved || zone_sets().any(|it| region.needs_poses(it[0])));
+            self.regions.iter().any(|region| can_be_outdated || zone_sets().any(|it| region.needs_poses(it[0])));
         let needs_history =
             !self.regions.is_empty() && !has_moved && (can_be_bridge || (needs_poses && previous.is_none()));
         let starts = [

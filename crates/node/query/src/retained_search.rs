@@ -11,7 +11,7 @@ use crate::messages::StreamSearch;
 const MAX_RETAINED_RECORDS: usize = 4096;
 
 /// Adds the records before `start` that hold the latest retained entry of some type and source, and the
-/// last overflow that follows any of them.
+/// last overflow or recovery that follows any of them.
 pub(crate) fn add_retained(
     index: &StreamIndex<'_>,
     search: &mut StreamSearch,
@@ -47,6 +47,7 @@ pub(crate) fn add_retained(
     let overflow_type = NameHash::new(cbb_format::system::OVERFLOW);
     let has_overflow = |summary: &Summary| {
         summary.flags.intersects(SummaryFlags::OVERFLOW)
+            || summary.has_type(cbb_format::system::RECOVERY)
             || (summary.flags.intersects(SummaryFlags::EXPIRED)
                 && (summary.types.contains(&overflow_type) || cbb_format::loss::is_declared(summary)))
     };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cbb_format::limits::{MAX_NAME_BYTES, MAX_SEGMENT_SEALS};
-use cbb_format::system::{Anchor, Genesis, SystemEvent};
+use cbb_format::system::{self, Anchor, Genesis, SystemEvent};
 use cbb_format::{
     BoundingBox, ChainId, ChainRange, ChannelSchema, Compression, Entry, Hash, Header, Name, SALT_RUN_LENGTH, SaltSeed,
     SealBody, SegmentBuilder, SequenceRange, SigningKey, Token,
@@ -94,6 +94,12 @@ pub(crate) struct ChainWriter {
     boot: u32,
     boot_sequence: u64,
     follows_shutdown: bool,
+    /// The previous boot ended uncleanly, and this one has only its boot entry.
+    is_recovery_pending: bool,
+    /// No event has named the zone since an unclean restart.
+    is_zone_unconfirmed: bool,
+    /// The sequence number of this boot's latest `cbb.unconfirmed_zone`.
+    zone_marker_sequence: Option<u64>,
     next_sequence: u64,
     durable_count: u64,
 
@@ -163,6 +169,9 @@ impl ChainWriter {
             head_wall_time: 0,
             boot_sequence: 0,
             follows_shutdown: false,
+            is_recovery_pending: false,
+            is_zone_unconfirmed: false,
+            zone_marker_sequence: None,
             next_sequence: 0,
             durable_count: 0,
             builder: SegmentBuilder::default(),
@@ -234,6 +243,8 @@ impl ChainWriter {
         // A skipped number makes the span of that boot an unclean restart.
         writer.boot = writer.head.boot + 1 + u32::from(state.has_unwritten_boot);
         writer.follows_shutdown = state.is_shut_down && !state.has_unwritten_boot;
+        writer.is_recovery_pending = !writer.follows_shutdown && writer.head.sequence > 0;
+        writer.is_zone_unconfirmed = state.is_zone_unconfirmed;
         writer.pending_zone = match lost_state.zone {
             Some(zone) if !state.has_unwritten_boot => Some(zone.name),
             _ => (state.is_zone_observed || state.has_unwritten_boot).then(Name::default),
@@ -306,6 +317,11 @@ impl ChainWriter {
             self.refuse_event(event, update, loss_age_ns);
             return Err(error);
         }
+        let own_zone = event.zone.filter(|_| event.get_vehicle().is_none() && !update.precedes_boot);
+        self.append_recovery(own_zone);
+        if own_zone.is_some() {
+            self.confirm_zone();
+        }
         let get_entry_time = |writer: &Self| {
             latest.max(writer.head.monotonic_time).max(writer.refusals.map_or(0, |it| it.last_monotonic_time))
         };
@@ -329,7 +345,7 @@ impl ChainWriter {
         self.entry_time = None;
         if event.urgent {
             self.has_urgent_event = true;
-            self.seal_head();
+            if self.is_zone_unconfirmed { self.close_segment() } else { self.seal_head() }
         }
         if !omissions.is_empty() {
             self.add_refusals(1, if age_ns > 0 { loss_age_ns } else { 0 });
@@ -361,6 +377,9 @@ impl ChainWriter {
             return token;
         };
         let own_zone = self.pending_zone.take().unwrap_or_else(|| self.head.zone.clone());
+        // A marker after the vehicle's entry would state its zone as the robot's.
+        self.mark_unconfirmed_zone();
+        let is_zone_unconfirmed = std::mem::take(&mut self.is_zone_unconfirmed);
         let token = self.append_event(&Event { zone: event.zone.or(Some(&vehicle_zone)), ..*event });
         if event.zone.is_some_and(|zone| vehicle_zone != zone) {
             self.append_event(&Event {
@@ -372,6 +391,7 @@ impl ChainWriter {
             });
         }
         let has_left_zone = !own_zone.is_empty() && own_zone != vehicle_zone;
+        self.is_zone_unconfirmed = is_zone_unconfirmed && !own_zone.is_empty();
         self.pending_zone = Some(own_zone);
         if has_left_zone {
             // Seals state the zone of the last entry as the robot's.
@@ -466,7 +486,9 @@ impl ChainWriter {
             return Ok(());
         }
         self.check_space(Event::default().estimate_stored_bytes(), false, spool_bytes)?;
-        if self.has_waiting_input() {
+        // After an unclean restart, the first event has until the first heartbeat to confirm the zone.
+        let awaits_zone = self.is_recovery_pending && !self.head.zone.is_empty() && self.deferred_anchor.is_none();
+        if self.has_waiting_input() || awaits_zone {
             // A newer anchor could stay ahead of the events for as long as they lag.
             self.deferred_anchor.get_or_insert(anchor);
             return Ok(());
@@ -517,6 +539,9 @@ impl ChainWriter {
                 self.append_deferred_entries();
             }
             if self.input_state.is_none() {
+                if std::mem::take(&mut self.is_zone_unconfirmed) {
+                    self.append_marker(system::UNCONFIRMED_ZONE);
+                }
                 self.append_system_event(&SystemEvent::Shutdown);
             }
             self.close_segment();
@@ -555,6 +580,9 @@ impl ChainWriter {
         if let Some(vehicle) = event.get_vehicle() {
             self.update_vehicle_zone(vehicle, zone, update);
         } else if let Some(zone) = zone {
+            if !update.precedes_boot {
+                self.confirm_zone();
+            }
             self.pending_zone = self.update_own_zone(zone, update).or_else(|| Some(zone.into()));
         }
         if event.event_type.starts_with(ChannelSchema::TYPE_PREFIX)
@@ -578,8 +606,9 @@ impl ChainWriter {
         refusals.last_monotonic_time = now;
         self.refused_event_count = self.refused_event_count.saturating_add(count);
         if now.saturating_sub(age_ns) < self.head.monotonic_time {
-            // Refusals precede every other entry.
-            self.add_pending_loss(now.cast_signed().saturating_sub_unsigned(age_ns), self.next_sequence);
+            // Only markers precede the entries of refusals.
+            let marker_count = if self.is_recovery_pending { 2 } else { u64::from(self.is_zone_unconfirmed) };
+            self.add_pending_loss(now.cast_signed().saturating_sub_unsigned(age_ns), self.next_sequence + marker_count);
         }
     }
 
@@ -637,8 +666,46 @@ impl ChainWriter {
         Ok(())
     }
 
-    /// Appends the overflow and anchor entries that must precede the next entry.
+    /// Appends the pending `cbb.recovery`. The zone is then unconfirmed, unless the next entry names it as `named_zone`.
+    fn append_recovery(&mut self, named_zone: Option<&str>) {
+        if std::mem::take(&mut self.is_recovery_pending) {
+            self.is_zone_unconfirmed = !self.head.zone.is_empty() && named_zone != Some(&self.head.zone);
+            self.append_marker(system::RECOVERY);
+            if self.is_zone_unconfirmed {
+                // The next boot reads this state from the end of the last sealed segment.
+                self.close_segment();
+            }
+        }
+    }
+
+    /// Appends a `cbb.unconfirmed_zone` if the open segment has entries that need one.
+    fn mark_unconfirmed_zone(&mut self) {
+        if self.is_zone_unconfirmed
+            && self.builder.get_entry_count() > 0
+            && self.zone_marker_sequence != Some(self.head.sequence)
+        {
+            self.zone_marker_sequence = Some(self.next_sequence);
+            self.append_marker(system::UNCONFIRMED_ZONE);
+            self.is_zone_unconfirmed = self.pending_zone.iter().chain([&self.head.zone]).any(|zone| !zone.is_empty());
+        }
+    }
+
+    fn confirm_zone(&mut self) {
+        self.mark_unconfirmed_zone();
+        self.is_zone_unconfirmed = false;
+    }
+
+    /// Appends an empty entry with the head's time and zone, which therefore covers no further span.
+    #[cold]
+    fn append_marker(&mut self, event_type: &str) {
+        let saved = (self.entry_time.replace(self.head.monotonic_time), self.pending_zone.take());
+        self.append_event(&Event { event_type, ..Event::default() });
+        (self.entry_time, self.pending_zone) = saved;
+    }
+
+    /// Appends the recovery, overflow and anchor entries that must precede the next entry.
     fn append_deferred_entries(&mut self) {
+        self.append_recovery(None);
         if self.lost_input_count > 0 || self.input_state == Some(InputState::Lost) {
             let (first_monotonic_time, last_monotonic_time) =
                 (self.head.monotonic_time, self.entry_time.unwrap_or_else(|| self.clock.get_monotonic_time()));
@@ -756,6 +823,7 @@ impl ChainWriter {
 
     /// Seals the head, if it is unsealed, and queues the segment that ends there.
     pub fn close_segment(&mut self) {
+        self.mark_unconfirmed_zone();
         let Some(descriptor) = self.describe_open_segment() else {
             return;
         };

@@ -202,6 +202,11 @@ impl Summary {
         summary
     }
 
+    /// Returns whether an entry can have `event_type`.
+    pub fn has_type(&self, event_type: &str) -> bool {
+        self.types.contains(&NameHash::new(event_type))
+    }
+
     /// Records an edge into this range from an entry whose `source_hlc` is not below its successor's.
     pub fn note_unmerged_edge(&mut self, source_hlc: u64) {
         self.flags.insert_if(true, SummaryFlags::UNMERGED);

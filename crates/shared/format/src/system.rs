@@ -24,6 +24,10 @@ pub const SHUTDOWN: &str = "cbb.shutdown";
 pub const OVERFLOW: &str = "cbb.overflow";
 /// The type of [`SystemEvent::Key`].
 pub const KEY: &str = "cbb.key";
+/// Follows the boot entry after an unclean end, whose lost events can have replaced a pose or a retained value.
+pub const RECOVERY: &str = "cbb.recovery";
+/// States that no event has named the robot's zone since the last [`RECOVERY`]. It ends each segment until one does.
+pub const UNCONFIRMED_ZONE: &str = "cbb.unconfirmed_zone";
 /// Precedes a type. Such a retained entry states that the last retained one of that type and its source is in force.
 pub const CONFIRMATION_PREFIX: &str = "cbb.confirm:";
 

@@ -176,11 +176,15 @@ async fn start_cluster_with_rarely_written_cart() -> TestCluster {
 #[tokio::test]
 async fn confirms_no_retained_value_whose_successor_was_answered_and_lost_in_a_crash() {
     let cluster = start_cluster_with_rarely_written_cart().await;
-    for (is_retained, expected_kinds) in [(false, &[][..]), (true, &["retained_unconfirmed"])] {
+    for (is_killed, expected_kinds) in [(false, &[][..]), (true, &["retained_unconfirmed"])] {
         let mut agent = RunningAgent::start(&cluster, "cart", "");
         agent.save_event(json!({"type": "speed_limit", "retained": true, "urgent": true})).await;
-        agent.send_request(json!({"type": "speed_limit", "retained": is_retained})).await;
-        agent.kill().await;
+        agent.send_request(json!({"type": "speed_limit", "retained": true})).await;
+        if is_killed {
+            agent.kill().await
+        } else {
+            agent.finish().await
+        }
         run_agent(&cluster, "cart", "", "").await.assert_success();
         let time = Timestamp::now();
         run_agent(&cluster, "cart", "", "").await.assert_success();

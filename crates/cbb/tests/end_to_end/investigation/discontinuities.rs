@@ -37,6 +37,40 @@ async fn zone_and_retained_value_are_unknown_after_dropped_events() {
 }
 
 #[tokio::test]
+async fn state_is_unknown_after_a_crash_until_it_is_stated_again() {
+    let robots = ["healthy", "lost-pose", "lost-zone", "new-pose", "new-zone"];
+    let cluster = start_with_robots("", &robots).await;
+    super::location::update_map(&cluster, &[("dock", -5, 5), ("aisle", 20, 30)]).await;
+    let [zoned, posed] = [("zone", json!("aisle")), ("pose", json!({"x": 25, "y": 0, "heading": 0}))]
+        .map(|(field, value)| json!({"type": "speed_limit", "retained": true, field: value}));
+    for robot in robots {
+        let mut agent = RunningAgent::start(&cluster, robot, "");
+        agent.save_event(if robot == "lost-pose" { posed.clone() } else { zoned.clone() }).await;
+        if robot == "healthy" { agent.finish().await } else { agent.kill().await }
+    }
+    close_window(&cluster, Timestamp::now(), &robots).await;
+    record_event(&cluster, "new-pose", posed).await;
+    record_event(&cluster, "new-zone", zoned).await;
+    // The state outlasts clean restarts, and the window's own entries do not include the crash.
+    for _ in 0..4 {
+        close_window(&cluster, Timestamp::now(), &robots).await;
+    }
+    let start = Timestamp::now();
+    record_event(&cluster, "lost-zone", json!({"type": "collision"})).await;
+    let selection = close_window(&cluster, start, &robots).await + " --zone dock";
+
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    for answer in [run_query(&cluster, &selection).await, run_query(&cluster, OFFLINE).await] {
+        assert_eq!(answer["elsewhere"], json!(["healthy", "new-pose", "new-zone"]));
+        assert_eq!(answer["unlocated"], json!(["lost-pose", "lost-zone"]));
+        assert_eq!(list_field(&answer["findings"], "robot"), ["lost-pose", "lost-zone"]);
+        assert_eq!(list_field(&answer["findings"], "kind"), ["retained_unconfirmed"; 2]);
+        let events = crate::robot_session::list_events(&answer);
+        assert_eq!(Vec::from_iter(events.iter().map(|it| [&it["type"], &it["zone"]])), [["collision", "aisle"]]);
+    }
+}
+
+#[tokio::test]
 async fn scoped_bundle_lacks_the_backlog_from_before_a_move() {
     let cluster = TestCluster::start().await;
     cluster.run("site create yard").await.assert_success();

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use cbb_format::system::{ChainHead, SystemEvent};
-use cbb_format::{ChainId, DecodedSegment, Header, KeyId, SealBody, Segment};
+use cbb_format::system::{self, ChainHead, SystemEvent};
+use cbb_format::{ChainId, DecodedSegment, Entry, Header, KeyId, SealBody, Segment};
 use cbb_platform::OpenMode;
 
 use super::frame::{FrameKind, read_frame, scan_frames};
@@ -26,6 +26,8 @@ pub(crate) struct ChainState {
     pub has_unwritten_boot: bool,
     /// Whether the zone of the last entry is that of an observed vehicle.
     pub is_zone_observed: bool,
+    /// Whether no event has named the zone since an unclean restart.
+    pub is_zone_unconfirmed: bool,
     /// Whether the last entry is a `cbb.shutdown`.
     pub is_shut_down: bool,
     /// The boot and the sequence number of the last entry.
@@ -197,7 +199,13 @@ impl SpoolContents {
         let last_boot = u64::from(last_entry.header.boot);
         let old_boots = self.unwritten_markers.iter().filter(|boot| **boot != last_boot);
         self.obsolete_files.extend(old_boots.map(|boot| format!("{boot}{UNWRITTEN_MARKER_SUFFIX}")));
+        let last_sealed = decoded.iter_entries().rfind(|entry| entry.event_type != system::SHUTDOWN);
+        // A marker that ends no segment precedes the event that names the zone.
+        let is_marker = |entry: Entry<'_>| entry.event_type == system::UNCONFIRMED_ZONE;
+        let is_zone_unconfirmed =
+            last_sealed.is_some_and(is_marker) && !tail.iter().any(|(_, tail)| tail.iter_entries().any(is_marker));
         self.chain_state = Some(ChainState {
+            is_zone_unconfirmed,
             has_unwritten_boot: self.unwritten_markers.contains(&last_boot),
             is_zone_observed: last_entry.header.flags.observed && !last_entry.subjects.is_empty(),
             is_shut_down: last_entry.event_type == SystemEvent::Shutdown.get_type(),

@@ -72,3 +72,36 @@ async fn pending_loss_starts_at_the_newest_retained_event() {
         sleep(INTERVAL).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn marks_each_segment_from_a_power_cut_until_an_event_names_the_zone() {
+    let cluster = FakeCluster::start().await;
+    let mut machine = TestRobot::enroll(&cluster, 1);
+    let large_payload = vec![0; 1 << 20];
+    let [plain, large] = [&[][..], &large_payload].map(create_event);
+    let zoned = Event { event_type: "enter", zone: Some("aisle"), ..plain };
+    let runs = [
+        (&[zoned][..], false, "enter"),
+        (&[zoned, plain], false, "recovery enter pose"),
+        (&[plain, large, plain], true, "recovery marker pose pose marker pose marker marker shutdown"),
+        (&[Event { urgent: true, ..plain }, plain], false, "marker pose marker pose marker"),
+        (&[plain, zoned, plain], true, "marker recovery marker pose marker enter pose shutdown"),
+        (&[plain], true, "pose shutdown"),
+    ];
+    for (events, is_shut_down, _) in runs {
+        let mut robot = machine.open();
+        events.iter().for_each(|event| _ = robot.record(event).unwrap());
+        robot.flush().unwrap();
+        if is_shut_down {
+            robot.shutdown().unwrap()
+        } else {
+            drop(robot)
+        }
+        machine.cut_power(0);
+    }
+    machine.drain().await;
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    let types = Vec::from_iter(entries.iter().map(|it| it.event_type.trim_start_matches("cbb."))).join(" ");
+    let types = types.replace("unconfirmed_zone", "marker");
+    assert_eq!(Vec::from_iter(types.split(" boot ").skip(1).take(runs.len())), runs.map(|(.., expected)| expected));
+}

@@ -4,7 +4,7 @@ use cbb_evidence::{
     Answer, BundleVersion, DecodeOptions, DefectRecord, Evidence, EvidenceHeader, Placement, Reason, Redaction,
     RobotEvidence, Selection, SelectionError, Serial, evaluate,
 };
-use cbb_format::system::SystemEvent;
+use cbb_format::system::{RECOVERY, SystemEvent, UNCONFIRMED_ZONE};
 use cbb_format::{FindingKind, StreamClass};
 use cbb_merkle::LogProofs;
 
@@ -187,6 +187,52 @@ fn zone_from_before_a_move_excludes_no_robot() {
     assert_eq!(answer.get_summary().unlocated, ["named-early", "old-zone"]);
 }
 
+/// Each robot reports a location at 1 s, restarts uncleanly at 2 s, and marks its zone at `marker_time`.
+fn evaluate_recoveries() -> Answer {
+    let create = |name, zone, [x, later_x]: [Option<i32>; 2], marker_time: Option<i64>| {
+        create_robot(name, |robot| {
+            record_reports(robot, &[(1000, zone, x)], &[]);
+            record_limit(robot, 1100);
+            robot.restart_agent(at(2000));
+            robot.record(at(2000), Input::new(RECOVERY));
+            robot.anchor(at(2100));
+            record_reports(robot, &[(3000, None, later_x)], &[]);
+            if let Some(time) = marker_time {
+                robot.record(at(time), Input::new(UNCONFIRMED_ZONE));
+                record_reports(robot, &[(time + 100, zone, None)], &[]);
+            }
+        })
+    };
+    let robots = [
+        create("confirmed", Some("office"), [None; 2], Some(4000)),
+        create("lost-pose", None, [Some(65), None], None),
+        create("new-pose", None, [Some(65); 2], None),
+        create("selected-zone", Some("bay"), [None; 2], Some(15_000)),
+        create("unconfirmed", Some("office"), [None; 2], Some(15_000)),
+        create("unconfirmed-with-pose", Some("office"), [None, Some(65)], Some(15_000)),
+        create_robot("later-restart", |robot| {
+            record_reports(robot, &[(1000, Some("office"), None), (15_000, None, None)], &[]);
+            robot.restart_agent(at(16_000));
+            for event_type in [RECOVERY, UNCONFIRMED_ZONE] {
+                robot.record(at(16_000), Input::new(event_type));
+            }
+        }),
+    ];
+    evaluate_all(&robots, crate::incident::select_dock())
+}
+
+#[test]
+fn state_from_before_an_unclean_restart_is_unknown() {
+    let summary = evaluate_recoveries().get_summary().clone();
+    assert_eq!(summary.elsewhere, ["confirmed", "later-restart", "new-pose", "unconfirmed-with-pose"]);
+    assert_eq!(summary.unlocated, ["lost-pose", "unconfirmed"]);
+    let findings = Vec::from_iter(summary.findings.iter().map(|finding| (&*finding.robot, finding.kind)));
+    assert_eq!(
+        findings,
+        ["lost-pose", "selected-zone", "unconfirmed"].map(|it| (it, FindingKind::RetainedUnconfirmed))
+    );
+}
+
 fn export_dating() -> Vec<u8> {
     use crate::intervals::{record_late_loss, record_offline_successor, record_paused_clock};
     let robots = [
@@ -238,6 +284,7 @@ impl Suite {
             export_omitted_target(),
         );
         self.accept("moved-zones", "Zones that were named before and after a move", 0, export(&evaluate_moved_zones()));
+        self.accept("recoveries", "Zones and poses from before an unclean restart", 0, export(&evaluate_recoveries()));
         self.accept("dating", "Paused clocks, offline successors and losses across a restart", 0, export_dating());
         self.accept("slow-anchors", "Events between slow anchors, beyond which there are tighter ones", 0, file);
     }
