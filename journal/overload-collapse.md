@@ -39,7 +39,9 @@ some of a quiet robot's urgent events were still unsaved after 50 s.
 
 Under a throttle, checkpoints, findings and third copies are up to 10 s later, anchors up to 10 s apart, and backlog starts up to
 3 minutes later unless an investigation waits for it. Failover can need a new connection then. No format or message changed. Earlier agents
-gain only the nodes' part: 90 to 21,000 events/s in one run of 100 s.
+gain only the nodes' part: 90 to 21,000 events/s in one run of 100 s. An independent test, by a model, measured 38 and 275 events/s with
+agents of 0.1.0, against 7,344, and no loss. They reconnect after 3 s of silence whatever a node says. A node could only admit fewer of them, which would
+lock out the others' urgent events; that was not built.
 
 ## Tests
 

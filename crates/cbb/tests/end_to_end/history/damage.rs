@@ -47,12 +47,13 @@ async fn scrub_expects_no_repair_of_a_shard_that_the_node_has_left() {
     let [former, remaining, _]: [String; 3] = serde_json::from_value(get_shard().await["replicas"].take()).unwrap();
     let get_index = |name: &str| name["node-".len()..].parse::<usize>().unwrap() - 1;
     cluster.nodes.kill_node(get_index(&former)).await.unwrap();
-    cluster.run(&format!("node drain {former} --no-wait")).await.assert_success();
+    cluster.run("placement --replacement-grace 5s").await.assert_success();
     wait_until("the shard has moved", async || {
         let shard = get_shard().await;
         (shard["copying"] == json!([]) && !shard["replicas"].as_array()?.contains(&json!(former))).then_some(())
     })
     .await;
+    cluster.run("placement --replacement-grace 1h").await.assert_success();
     // The node keeps its copy until every replica has adopted it.
     cluster.nodes.kill_node(get_index(&remaining)).await.unwrap();
     let mut files = find_files(&cluster, &format!("{former}/data/store/")).into_iter();
