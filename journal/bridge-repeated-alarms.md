@@ -7,7 +7,8 @@ the stop got no `error_cleared`.
 
 **Cause.** The checkpoint lacked the errors and the safety state, and "unknown" was taken as "none".
 
-**Fix.** The checkpoint has both. After a crash it can be a second old, so a stop that ended in that second and began again
-during the outage gets no second event; the skipped `headerId`s make that span incomplete, and the state itself is recorded.
+**Fix.** The checkpoint has both. The first fix trusted it after a crash too, when it can be a second old, and another test
+showed that this hid a new stop. After a crash, active alarms are therefore still recorded again: a repeated stop is the
+lesser error.
 
 **Test.** `records_only_the_alarms_that_changed_across_a_restart`.

@@ -23,7 +23,9 @@ struct Checkpoint {
     clock_id: Option<String>,
     monotonic_time: u64,
     wall_time: i64,
-    vehicles: BTreeMap<String, (Continuity<Duration>, Alarms)>,
+    vehicles: BTreeMap<String, Continuity<Duration>>,
+    #[serde(default)]
+    alarms: BTreeMap<String, Alarms>,
 }
 
 impl Checkpoint {
@@ -53,38 +55,38 @@ impl PersistentMapper {
             Ok(checkpoint) => {
                 let (now, checkpoint_age) = (Instant::now(), checkpoint.compute_age());
                 let convert_age = |age: Duration| now.checked_sub(age.saturating_add(checkpoint_age)).unwrap_or(now);
-                for (vehicle, (continuity, alarms)) in &checkpoint.vehicles {
-                    mapper.restore_continuity(vehicle, continuity.convert_times(convert_age), alarms.clone());
+                for (vehicle, continuity) in &checkpoint.vehicles {
+                    let alarms = checkpoint.alarms.get(vehicle).cloned().unwrap_or_default();
+                    mapper.restore_continuity(vehicle, continuity.convert_times(convert_age), alarms);
                 }
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => tracing::error!(?path, %error, "cannot check the vehicles' messages against the last run"),
         }
-        Self { mapper, path, save_time: Instant::now(), writer: None }
+        let state = Self { mapper, path, save_time: Instant::now(), writer: None };
+        // If this run crashes, the last run's checkpoint must not count as final.
+        write_checkpoint(&state.path, &state.create_checkpoint(false));
+        state
     }
 
     /// Starts to write a checkpoint if one is due. It never waits for the disk.
     pub fn save_periodically(&mut self) {
         if self.save_time.elapsed() >= SAVE_INTERVAL && self.writer.as_ref().is_none_or(JoinHandle::is_finished) {
-            let (path, checkpoint) = (self.path.clone(), self.create_checkpoint());
+            let (path, checkpoint) = (self.path.clone(), self.create_checkpoint(false));
             self.join_writer();
             self.writer = Some(std::thread::spawn(move || write_checkpoint(&path, &checkpoint)));
             self.save_time = Instant::now();
         }
     }
 
-    fn create_checkpoint(&self) -> Checkpoint {
+    fn create_checkpoint(&self, is_final: bool) -> Checkpoint {
         let (monotonic_time, wall_time) = (SystemClock.get_monotonic_time(), SystemClock.get_wall_time());
-        let vehicles = self
-            .mapper
-            .list_continuities()
-            .map(|(name, it, alarms)| (name.into(), (it.convert_times(|at| at.elapsed()), alarms.clone())));
-        Checkpoint {
-            clock_id: SystemClock.read_monotonic_clock_id(),
-            monotonic_time,
-            wall_time,
-            vehicles: vehicles.collect(),
+        let (mut vehicles, mut alarms) = (BTreeMap::new(), BTreeMap::new());
+        for (name, continuity, current) in self.mapper.list_continuities() {
+            vehicles.insert(name.into(), continuity.convert_times(|at| at.elapsed()));
+            alarms.entry(name.into()).or_insert(current.clone()).is_outdated |= !is_final;
         }
+        Checkpoint { clock_id: SystemClock.read_monotonic_clock_id(), monotonic_time, wall_time, vehicles, alarms }
     }
 
     fn join_writer(&mut self) {
@@ -96,7 +98,7 @@ impl PersistentMapper {
 impl Drop for PersistentMapper {
     fn drop(&mut self) {
         self.join_writer();
-        write_checkpoint(&self.path, &self.create_checkpoint());
+        write_checkpoint(&self.path, &self.create_checkpoint(true));
     }
 }
 

@@ -81,6 +81,8 @@ struct Vehicle {
 /// What a vehicle last reported of the fields whose changes are events.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Alarms {
+    /// A run that crashed can have recorded later changes, so the next state is recorded in full.
+    pub is_outdated: bool,
     errors: BTreeSet<String>,
     /// The emergency stop and the field violation, each as last reported.
     safety_state: [Value; 2],
@@ -128,11 +130,12 @@ impl Alarms {
         let mut record_change = |event_type, payload: &str, urgent| {
             sink.record_event(&Event { event_type, payload: payload.as_bytes(), urgent, ..*template });
         };
+        let is_outdated = std::mem::take(&mut self.is_outdated);
         if let Some(reported_errors) = state["errors"].as_array() {
             let mut errors = BTreeSet::new();
             for error in reported_errors {
                 let text = error.to_string();
-                if !self.errors.remove(&text) && !errors.contains(&text) {
+                if (!self.errors.remove(&text) || is_outdated) && !errors.contains(&text) {
                     record_change("vda5050.error", &text, error["errorLevel"] != "WARNING");
                 }
                 errors.insert(text);
@@ -143,7 +146,7 @@ impl Alarms {
         }
         let safety = &state["safetyState"];
         let (stop, violation) = (get_field(safety, ["activeEmergencyStop", "eStop"]), &safety["fieldViolation"]);
-        if safety.is_object() && [stop, violation] != self.safety_state.each_ref() {
+        if safety.is_object() && (is_outdated || [stop, violation] != self.safety_state.each_ref()) {
             let is_active = |value: &Value| !(value.is_null() || *value == false || *value == "NONE");
             let payload = json!({"activeEmergencyStop": stop, "fieldViolation": violation}).to_string();
             record_change("vda5050.safety", &payload, is_active(stop) || is_active(violation));

@@ -329,5 +329,8 @@ fn records_only_the_alarms_that_changed_across_a_restart() {
     let collision = || json!([{"errorType": "collision"}]);
     assert_eq!(run_bridge("MANUAL", collision()), ["state", "error cites=0 urgent", "safety cites=0 urgent"]);
     assert_eq!(run_bridge("MANUAL", collision()), ["state"]);
+    // A run that crashes can have recorded the end of both.
+    std::mem::forget(checkpoint::PersistentMapper::open(directory.path()));
+    assert_eq!(run_bridge("MANUAL", collision()), ["state", "error cites=0 urgent", "safety cites=0 urgent"]);
     assert_eq!(run_bridge("NONE", json!([])), ["state", "error_cleared cites=0", "safety cites=0"]);
 }
