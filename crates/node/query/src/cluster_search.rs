@@ -1,8 +1,9 @@
 //! Runs a search on the replicas, and loads its matches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cbb_causality::Window;
 use cbb_control_state::Site;
 use cbb_evidence::{Answer, Event, Reason, Selection};
 use cbb_format::SequenceRange;
@@ -12,6 +13,7 @@ use tokio::time::Instant;
 use crate::context_budget::BLOCK_ENTRIES;
 use crate::loader::{EntrySet, Loader};
 use crate::messages::NameField;
+use crate::scan::Match;
 use crate::search::SearchFields;
 use crate::session::Session;
 use crate::site_scan::{ScanOutcome, StreamSequences};
@@ -26,6 +28,14 @@ fn iter_events<'a>(answer: &'a Answer, positions: &StreamSequences) -> impl Iter
     answer.loaded_events().filter(move |event| {
         positions.get(&(event.chain(), event.get_class())).is_some_and(|set| set.contains(event.sequence()))
     })
+}
+
+fn collect_positions(matches: &[Match]) -> StreamSequences {
+    let mut positions = StreamSequences::new();
+    for found in matches {
+        positions.entry(found.stream).or_default().insert(SequenceRange::new(found.sequence, found.sequence));
+    }
+    positions
 }
 
 /// Removes and returns those of `positions` that can be read within about `budget` entries, and at least one.
@@ -71,12 +81,8 @@ impl Session {
         mut outcome: ScanOutcome,
         deadline: Instant,
     ) -> Result<Option<(Answer, EventList)>, QueryError> {
-        let has_more_candidates = outcome.best.get_worst_match().is_some() && !outcome.is_timed_out;
-        let scanned_window = outcome.best.narrow(cbb_causality::Window { from: i64::MIN, to: i64::MAX });
-        let mut positions = StreamSequences::new();
-        for found in &outcome.best.matches {
-            positions.entry(found.stream).or_default().insert(SequenceRange::new(found.sequence, found.sequence));
-        }
+        let truncated_groups = if outcome.is_timed_out { Vec::new() } else { outcome.best.list_truncated_groups() };
+        let positions = collect_positions(&outcome.best.matches);
         let mut loader = self.load_positions(sites[0], &positions).await?;
         let selection = search.selections[0].clone();
         let absent_types = loader.inspect_robots(move |_, robots| selection.list_absent_types(robots)).await;
@@ -112,12 +118,14 @@ impl Session {
             let order = answer.sort_events(matches.iter().map(|(event, _)| event.id()));
             let ranks = BTreeMap::from_iter(order.into_iter().zip(0..));
             matches.sort_by_key(|(event, _)| ranks[&event.id()]);
-            // Every salvaged match is a candidate, so one does not show that no better match was left out.
-            let ranked = matches.iter().filter(|(event, _)| !event.is_unsealed());
-            let scanned_count = ranked.clone().filter(|(event, _)| event.interval().overlaps(scanned_window)).count();
-            let ranked_count = ranked.count().min(scanned_count + 1);
-            if has_more_candidates
-                && matches!(search.output, SearchOutput::Events { limit, .. } if ranked_count <= limit)
+            let count_found = |(group, window): &(Vec<Match>, Window)| {
+                let members = BTreeSet::from_iter(iter_events(&answer, &collect_positions(group)).map(|it| it.id()));
+                let found = matches.iter().filter(|(event, _)| members.contains(&event.id()));
+                let scanned_count = found.clone().filter(|(event, _)| event.interval().overlaps(*window)).count();
+                found.count().min(scanned_count + 1)
+            };
+            if let SearchOutput::Events { limit, .. } = search.output
+                && truncated_groups.iter().any(|group| count_found(group) <= limit)
             {
                 return Ok(None);
             }

@@ -1,5 +1,6 @@
 //! A replica's side of a search: skips blocks by their summaries, and decodes the rest.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,8 @@ pub(crate) const MAX_CONCURRENT_STREAMS: usize = 12;
 const ROUND_STREAMS: usize = 64;
 const ROUND_BYTES: usize = 64 << 10;
 const ROUND_BLOCKS: usize = 64;
+/// The undated matches of a stream that are evaluated beyond the limit, because its branches interleave.
+const EXTRA_UNDATED_MATCHES: usize = 1024;
 
 /// An entry that matches, with an estimate of its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,12 +41,14 @@ pub(crate) struct Match {
     pub(crate) sequence: u64,
     /// Whether the stream's sequences are out of the order of time.
     pub(crate) is_forked: bool,
+    /// The record is of a fork and has no estimate, so `time` says nothing.
+    pub(crate) is_undated: bool,
 }
 
 impl Match {
     /// Returns whether `time` can rank the match. The anchors of a salvaged tail are in another stream.
     fn is_ranked(&self) -> bool {
-        self.stream.class != StreamClass::Unsealed
+        self.stream.class != StreamClass::Unsealed && !self.is_undated
     }
 }
 
@@ -61,6 +66,12 @@ impl BestMatches {
         // Two replicas can estimate slightly different times for one entry.
         self.matches.sort_unstable_by_key(|found| (found.stream, found.sequence, found.time));
         self.matches.dedup_by_key(|found| (found.stream, found.sequence));
+        let quota = self.limit + EXTRA_UNDATED_MATCHES;
+        let kept = BTreeMap::from_iter(self.list_undated_sequences().into_iter().map(|(stream, sequences)| {
+            let start = if self.is_newest_first { sequences.len().saturating_sub(quota) } else { 0 };
+            (stream, sequences[start]..=sequences[sequences.len().min(start + quota) - 1])
+        }));
+        self.matches.retain(|found| !found.is_undated || kept[&found.stream].contains(&found.sequence));
         // Each block has its own error, which must not put an entry before its predecessor.
         let is_same_chain =
             |left: &Match, right: &Match| left.stream == right.stream && !left.is_forked && !right.is_forked;
@@ -83,13 +94,33 @@ impl BestMatches {
         self.matches.retain(|found| !found.is_ranked() || ranks.next() < Some(self.limit));
     }
 
+    fn list_undated_sequences(&self) -> BTreeMap<StreamKey, Vec<u64>> {
+        let mut sequences = BTreeMap::<_, Vec<_>>::new();
+        for found in self.matches.iter().filter(|found| found.is_undated) {
+            sequences.entry(found.stream).or_default().push(found.sequence);
+        }
+        sequences
+    }
+
+    /// Returns each group of matches from which further ones can have been dropped, with the times that it is complete for.
+    pub(crate) fn list_truncated_groups(&self) -> Vec<(Vec<Match>, Window)> {
+        let all_time = Window { from: i64::MIN, to: i64::MAX };
+        let select =
+            |is_member: &dyn Fn(&Match) -> bool| Vec::from_iter(self.matches.iter().copied().filter(is_member));
+        let ranked = self.get_worst_match().map(|_| (select(&Match::is_ranked), self.narrow(all_time)));
+        let full =
+            self.list_undated_sequences().into_iter().filter(|(_, it)| it.len() >= self.limit + EXTRA_UNDATED_MATCHES);
+        let undated = full.map(|(stream, _)| (select(&|found| found.is_undated && found.stream == stream), all_time));
+        ranked.into_iter().chain(undated).collect()
+    }
+
     /// Returns the ranked match that a further one would replace, if there are `limit` of them.
     pub(crate) fn get_worst_match(&self) -> Option<&Match> {
         self.matches.iter().filter(|found| found.is_ranked()).nth(self.limit.checked_sub(1)?)
     }
 
     /// Returns the part of `window` in which a match can still be among the best.
-    pub(crate) fn narrow(&self, window: Window) -> Window {
+    fn narrow(&self, window: Window) -> Window {
         match self.get_worst_match() {
             Some(last) if self.is_newest_first => Window { from: window.from.max(last.time.min(window.to)), ..window },
             Some(last) => Window { to: window.to.min(last.time.max(window.from)), ..window },
@@ -220,13 +251,13 @@ impl Service {
                 scan.remainder = progress.rest;
                 progress.unreadable.into_iter().for_each(|range| scan.unreadable.insert(range));
             }
-            best.add(self.find_matches(blocks, best.is_newest_first).await?);
+            best.add(self.find_matches(blocks).await?);
         }
         Ok((best.matches, scans.into_iter().map(|(_, scan)| scan).collect()))
     }
 
     /// Decodes `blocks`, in jobs of about [`ROUND_BYTES`].
-    async fn find_matches(&self, blocks: Vec<Candidates>, is_newest_first: bool) -> Result<Vec<Match>, ServiceError> {
+    async fn find_matches(&self, blocks: Vec<Candidates>) -> Result<Vec<Match>, ServiceError> {
         let (mut blocks, mut jobs) = (blocks.into_iter().peekable(), Vec::new());
         while blocks.peek().is_some() {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
@@ -239,13 +270,9 @@ impl Service {
                 for candidates in batch {
                     let StreamFilter { stream, window, is_forked, .. } = candidates.filter;
                     candidates.visit_matches(|entry, interval| {
-                        // The estimate of a forked entry uses no anchor, so its interval can lie at either end.
-                        let time = match (is_forked, is_newest_first) {
-                            (false, _) => find_midpoint(interval, window),
-                            (true, false) => interval.earliest.max(window.from),
-                            (true, true) => interval.latest.min(window.to),
-                        };
-                        matches.push(Match { time, stream, sequence: entry.header.sequence, is_forked });
+                        let (time, sequence) = (find_midpoint(interval, window), entry.header.sequence);
+                        let is_undated = is_forked && interval.earliest == i64::MIN;
+                        matches.push(Match { time, stream, sequence, is_forked, is_undated });
                     })?;
                 }
                 Ok::<_, ServiceError>(matches)
@@ -466,6 +493,7 @@ mod tests {
             stream: StreamKey { robot: RobotId(1), chain: ChainId([1; 32]), class },
             sequence,
             is_forked: false,
+            is_undated: false,
         };
         for (is_newest_first, expected) in [(false, [3, 1]), (true, [2, 3])] {
             let mut best = BestMatches { matches: Vec::new(), limit: 1, is_newest_first };
@@ -482,6 +510,7 @@ mod tests {
         let find_best = |is_newest_first, is_forked| {
             let mut best = BestMatches { matches: Vec::new(), limit: 1, is_newest_first };
             best.add([(1, 20), (2, 10), (3, 40), (4, 30)].map(|(sequence, time)| Match {
+                is_undated: false,
                 time,
                 stream,
                 sequence,
