@@ -49,7 +49,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         .with_parameter("action", arguments.action)
         .with_parameter("site", arguments.site)
         .with_parameter("limit", Some(arguments.limit));
-    let client = context.create_client()?;
+    // The listing names its own gaps.
+    let client = context.create_client()?.with_cached_response_handler(|| {});
     let mut list: AuditList = client.fetch_json(&request).await?;
     if !list.unreachable_nodes.is_empty() {
         // This client may reach a node that is cut off from its peers.

@@ -24,7 +24,7 @@ use crate::request_metrics::RequestMetrics;
 use crate::{HttpError, Principal};
 
 /// How long a read waits for the leader before it uses the cached state.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest delay of the response to a revocation. Only a wrong wall clock reaches it.
 const MAX_REVOCATION_DELAY: Duration = Duration::from_secs(2);
 
@@ -79,7 +79,8 @@ impl AppState {
 
     /// Returns the confirmed control state or, without a Raft majority, the cached one. That marks a `GET` as degraded.
     pub async fn get_recent_state(&self) -> Arc<ControlState> {
-        let confirmation = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version()).await;
+        let confirmation =
+            tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version_across_election()).await;
         let state = self.node.control.get_state();
         if !matches!(confirmation, Ok(Ok(_))) {
             let _ = UNCONFIRMED_VERSION.try_with(|version| version.set(Some(state.version)));
