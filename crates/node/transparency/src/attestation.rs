@@ -240,6 +240,7 @@ impl Attester {
         let (name, outages) = (witness.key.name(), &self.context.outages);
         outages.note_request(name);
         let result = self.request_cosignature(state, witness, note).await;
+        self.context.consistent_witnesses.lock().extend(result.is_ok().then(|| name.to_owned()));
         result.inspect(|_| outages.note_attestation(name)).map_err(|cause| self.note_failure(name, &cause)).ok()
     }
 

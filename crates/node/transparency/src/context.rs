@@ -47,6 +47,10 @@ pub(crate) struct Context {
     pub relog_requests: Mutex<BTreeMap<ShardId, StreamRanges>>,
     /// Since when too few witnesses have cosigned what this node sent them as the leader.
     pub witness_outage_start: Mutex<Option<Instant>>,
+    /// The witnesses that have cosigned for this process, and so know no later history than its own.
+    pub consistent_witnesses: Mutex<std::collections::BTreeSet<String>>,
+    /// Whether a leader has had enough of those since this node's start.
+    pub is_history_witnessed: std::sync::atomic::AtomicBool,
     pub outages: crate::outages::Outages,
     pub task_failures: crate::outages::TaskFailures,
     pub stats: Stats,

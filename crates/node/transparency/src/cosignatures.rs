@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::{AttestationKind, ControlState, History};
@@ -73,13 +74,39 @@ impl Rpc for GetWitnessOutage {
     type Response = Option<Duration>;
 }
 
+/// Asks the leader whether enough witnesses have cosigned since its start.
+#[derive(Serialize, Deserialize)]
+struct IsHistoryWitnessed;
+
+impl Rpc for IsHistoryWitnessed {
+    const METHOD: &'static str = "log.is_history_witnessed";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    type Response = bool;
+}
+
 pub(crate) fn start(context: &Arc<Context>) {
+    context.register(|context, IsHistoryWitnessed| async move {
+        let threshold = context.control.get_state().transparency.settings.witness_threshold.max(1);
+        context.is_history_witnessed.load(Ordering::Relaxed) || context.consistent_witnesses.lock().len() >= threshold
+    });
     context.register(|context, GetWitnessOutage| async move {
         context.witness_outage_start.lock().map(|start| start.elapsed())
     });
 }
 
 impl Context {
+    /// As [`crate::Transparency::awaits_witnesses`].
+    pub async fn awaits_witnesses(&self) -> bool {
+        let has_witness = !self.control.get_state().transparency.settings.witnesses.is_empty();
+        if !has_witness || self.is_history_witnessed.load(Ordering::Relaxed) {
+            return false;
+        }
+        let Some(leader) = self.control.get_status().leader else { return true };
+        let is_witnessed = self.mesh.call(leader, &IsHistoryWitnessed, COSIGNATURE_TIMEOUT).await == Ok(true);
+        self.is_history_witnessed.fetch_or(is_witnessed, Ordering::Relaxed);
+        !is_witnessed
+    }
+
     /// Returns the latest cosigned checkpoint of `state`, unless it has none or that record is lost.
     pub async fn read_latest_cosigned(&self, state: &ControlState) -> Result<Option<SizedCheckpoint>, LogError> {
         let Some(link) = state.transparency.get_attestations(AttestationKind::Cosignatures).get_latest() else {

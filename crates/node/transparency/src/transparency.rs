@@ -44,6 +44,8 @@ impl Transparency {
             unlogged_counts: Default::default(),
             relog_requests: Default::default(),
             witness_outage_start: Default::default(),
+            consistent_witnesses: Default::default(),
+            is_history_witnessed: Default::default(),
             outages: Default::default(),
             task_failures: Default::default(),
             stats: Default::default(),
@@ -139,6 +141,11 @@ impl Transparency {
         let failures =
             control.is_leader().then(|| self.0.outages.list_failures(&control.get_state().transparency.settings));
         [failures.unwrap_or_default(), self.0.task_failures.list_failures()].concat()
+    }
+
+    /// Returns whether a witness can yet reveal that the cluster was rolled back before this node's start.
+    pub async fn awaits_witnesses(&self) -> bool {
+        self.0.awaits_witnesses().await
     }
 
     /// Returns the counters.

@@ -437,3 +437,26 @@ async fn retention_pauses_for_a_week_after_a_witness_has_shown_a_rollback() {
     let is_expired = async || list_reasons(&run_query(&cluster, &incident.selection).await).pop();
     assert_eq!(wait_until("the rule is applied", is_expired).await, "cart expired");
 }
+
+#[tokio::test]
+async fn scheduled_retention_without_an_archive_waits_for_a_witness_after_a_restart() {
+    let settings = format!("{NO_ARCHIVE}[archive]\ninterval_s = 1\nretention_interval_s = 1\n");
+    let cluster = start_with_robots(&settings, &["cart"]).await;
+    let mut witness = start_witness(&cluster, "insurer").await;
+    let incident = Incident::record(&cluster, &[json!({"type": "brake", "payload": "hard"})]).await;
+    cluster.run("retention set --type brake --max-age 1d").await.assert_success();
+    wait_for_attestation(&cluster, "witnessed_size").await;
+    witness.kill().await.unwrap();
+    restart_nodes(&cluster, |_| ()).await;
+    advance_clocks(&cluster, 8).await;
+
+    let get_reason = async || list_reasons(&run_query(&cluster, &incident.selection).await).pop();
+    wait_until("the status names the wait", async || {
+        let is_named = cluster.run("status").await.stdout.contains("retention fails");
+        assert_eq!(get_reason().await, None);
+        is_named.then_some(())
+    })
+    .await;
+    let _witness = start_witness(&cluster, "notary").await;
+    assert_eq!(wait_until("the rule is applied", get_reason).await, "cart expired");
+}

@@ -178,6 +178,12 @@ impl Cluster for NodeCluster {
             return Ok(None);
         }
         let plan = plan_retention(&node, RuleChoice::Scheduled).await?;
+        // A shared archive reveals a rollback by itself. Unlike a pause, an error repeats the pass soon.
+        if plan.is_some() && !node.history.archive.is_shared() && node.transparency.awaits_witnesses().await {
+            return Err(
+                "too few witnesses have cosigned since the start, so this node cannot rule out a rollback".into()
+            );
+        }
         // A refusal can still be in an outbox, or in the state that this node has only now confirmed.
         if self.control.list_findings(None).await.pending.iter().any(|it| it.kind == FindingKind::WitnessRefusal) {
             return Ok(None);
