@@ -164,7 +164,7 @@ async fn bench_fails_when_every_copy_of_acknowledged_events_is_destroyed() {
 async fn coordinated_partitions_cite_each_other_and_share_one_report() {
     let cluster = TestCluster::start().await;
     write_scenario(&cluster, "");
-    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let [address, ..] = cbb_cluster::reserve_addresses(&cluster.get_path("")).unwrap();
     let run_partition = async |index| {
         let command_line =
             format!("sim scenario.toml --partition {index}/3 --coordinator {address} --report {index}.json");
