@@ -19,4 +19,9 @@
 
 The simulator also printed `LostEvent` for the events of its own refused queries. That is now `FailedQuery`, and still fails the run.
 
-Not restored: queries during the cut of a warehouse, which was a run on several machines. `large-fleet.toml` has not been run again at its full size.
+Queries during the cut of a warehouse are audited again with `allow_unwitnessed`. On one loaded machine, with 100 robots and the three central
+nodes paused for 60 s, all 50 exports and the final audit passed; the slowest took 6.6 s. Without that setting the run had 30 violations.
+
+Bug 32 of [fault testing](fault-testing.md) still has no test. Without its fix, the end-to-end tests of investigations and 60 extended seeds pass.
+
+`large-fleet.toml` has not been run again at its full size.

@@ -85,11 +85,12 @@ pub(super) async fn audit_response(
 ) -> AuditResult {
     let audit = move || {
         let context = AuditContext { plan: &world.plan, truth: &world.truth, selection: &selection, saved: &saved };
-        // `audited_event_count` counts each event once, in the final audit.
-        AuditResult {
-            audited_event_count: 0,
-            ..question.audit_response(context, chunks.concat().into(), &world.trust_root)
+        let mut trust_root = world.trust_root.clone();
+        if world.plan.scenario.run.allow_unwitnessed {
+            trust_root.log.witness_threshold = 0;
         }
+        // `audited_event_count` counts each event once, in the final audit.
+        AuditResult { audited_event_count: 0, ..question.audit_response(context, chunks.concat().into(), &trust_root) }
     };
     Platform::system().run_blocking(WorkClass::Background, audit).await
 }

@@ -75,6 +75,8 @@ pub struct RunSettings {
     /// Whether queries during the load may fail or name `replicas_unavailable`, which is right when
     /// more than one replica of a shard is faulty.
     pub allow_unavailable: bool,
+    /// Whether exports during the load may lack cosignatures. Those of the final audit may not.
+    pub allow_unwitnessed: bool,
     /// Prefix of all site and robot names, so that several runs can share a cluster.
     pub name_prefix: String,
 }
@@ -93,6 +95,7 @@ impl Default for RunSettings {
             start_date: None,
             clock_tolerance_ms: 0.0,
             allow_unavailable: false,
+            allow_unwitnessed: false,
             name_prefix: String::new(),
         }
     }
