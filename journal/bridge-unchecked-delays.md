@@ -1,15 +1,15 @@
 # The bridge checked only some messages for a delay
 
-**Found by.** An independent test of the clients and connectors, by a model.
+**Found by.** Two independent tests of the connectors, by models.
 
-**Symptom.** An emergency stop or a pose was dated 4 to 5 s late in a covered span: after a vehicle reconnected and sent its
-buffer, on the `visualization` topic, and for the second state of a whole-second `timestamp`.
+**Symptom.** An emergency stop, a pose or a command was dated 4 to 5 s late in a covered span: after a vehicle reconnected
+and sent its buffer, on any topic but `state`, and for the second state of a whole-second `timestamp`.
 
 **Cause.** Every `connection` message cleared the clock reading, only `state` had one, and an equal `timestamp` was taken as
 a constant one.
 
-**Fix.** Both topics have a reading, which only `OFFLINE`, `HIBERNATING` or a restarted `headerId` clears. An equal whole
-second is checked once the clock has been seen to run. Orders stay unchecked: a master control can stamp an order long before
-it sends it.
+**Fix.** States, visualizations, orders and instant actions each have a reading, which only `OFFLINE`, `HIBERNATING` or a
+restarted `headerId` clears. An equal whole second is checked once the clock has been seen to run. Cost: a master control
+that stamps an order long before it sends it makes that time incomplete.
 
 **Test.** `reports_a_state_that_is_later_than_the_vehicles_earlier_ones`.

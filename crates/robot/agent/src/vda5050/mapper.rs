@@ -263,7 +263,7 @@ impl MessageMapper {
             vehicle.continuity.check_header_id(name, header_id, message.sent_after, event, sink);
         }
         let event = Event { event_type: &format!("vda5050.{name}"), pose: read_pose(&document), ..*event };
-        if matches!(name, "state" | "visualization")
+        if matches!(name, "state" | "visualization" | "order" | "instantActions")
             && let Some(timestamp) = document["timestamp"].as_str().and_then(|text| text.parse().ok())
         {
             vehicle.continuity.check_timestamp(name, timestamp, message.received_at, sink);

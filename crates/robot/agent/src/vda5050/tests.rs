@@ -271,7 +271,10 @@ fn reports_a_state_that_is_later_than_the_vehicles_earlier_ones() {
         (&[(0, "10.00"), (9, "10.00"), (19, "10.00")], &[]),
         (&[(0, "10.00"), (1, "11.00"), (6, "11.00"), (37, "11.00"), (50, "11.00")], &["loss count=0 since=1"; 2]),
     ];
-    for ((messages, expected), name) in cases.into_iter().flat_map(|case| [(case, "state"), (case, "visualization")]) {
+    for ((messages, expected), name) in cases
+        .into_iter()
+        .flat_map(|case| ["state", "visualization", "order", "instantActions"].map(|name| (case, name)))
+    {
         let mut fixture = Fixture::new(&[]);
         for &(elapsed_seconds, text) in messages {
             let state = (name, json!({"timestamp": format!("2027-01-08T14:02:{text}Z")}));
