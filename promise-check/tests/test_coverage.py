@@ -2,6 +2,7 @@ import pytest
 
 from promise_check.history.records import (
     NotRecorded,
+    RobotFault,
 )
 from promise_check.history.times import SECOND
 from tests.planting import change_answer, check_changed_answer, create_span, list_failed_checkers
@@ -42,3 +43,10 @@ def test_detects_sealed_robot_named_incomplete():
 def test_detects_false_reason(reason):
     failed = check_changed_answer(covered=("cart",), incomplete=(create_span("tug", reason),))
     assert failed == {"check_reasons_are_true"}
+
+
+def test_accepts_overflow_only_near_a_pause_of_its_robot():
+    changes = {"covered": ("cart",), "incomplete": (create_span("tug", "overflow"),)}
+    assert not check_changed_answer(RobotFault("pause", "tug", 20 * SECOND), **changes)
+    for fault in RobotFault("pause", "tug", 10 * SECOND), RobotFault("pause", "cart", 20 * SECOND):
+        assert check_changed_answer(fault, **changes) == {"check_reasons_are_true"}

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from promise_check.checkers.violation import Violation
-from promise_check.history.records import NotRecorded, Recorded
+from promise_check.history.answers import MissingSpan
+from promise_check.history.records import NotRecorded, Recorded, RobotFault
 from promise_check.history.times import NEVER, SECOND
 from promise_check.model.history import History
 from promise_check.model.selection import is_in_result, is_requested_robot, select_robots
@@ -94,6 +95,7 @@ def check_sealed_robots_are_covered(history: History) -> Iterator[Violation]:
                 span
                 for span in answer.incomplete
                 if span.robot == robot and span.reason != "replicas_unavailable"
+                if not _is_overflow_of_pause(history, span)
             ]
             if (
                 spans
@@ -117,7 +119,7 @@ def check_reasons_are_true(history: History) -> Iterator[Violation]:
                 "backlog_pending": not query.is_final or history.has_fault(robot, "wipe"),
                 "gap": history.has_fault(robot, "wipe", "damage", "fork"),
                 "fork": history.has_fault(robot, "fork"),
-                "overflow": robot in overflowed,
+                "overflow": robot in overflowed or _is_overflow_of_pause(history, span),
                 "unclean_restart": robot in history.killed_robots,
                 # `check_one_fault_is_masked` tests this one.
                 "replicas_unavailable": True,
@@ -125,3 +127,12 @@ def check_reasons_are_true(history: History) -> Iterator[Violation]:
             if not is_possible.get(span.reason, False):
                 message = f"{robot} has reason={span.reason}, which no injected fault explains"
                 yield Violation.from_call(query.call, message)
+
+
+def _is_overflow_of_pause(history: History, span: MissingSpan) -> bool:
+    """A line that an agent finds after a pause can have arrived at any time during it."""
+    return span.reason == "overflow" and any(
+        (fault.kind, fault.robot) == ("pause", span.robot)
+        and span.start - TIME_MARGIN <= fault.time <= span.end + TIME_MARGIN
+        for fault in history.get_records(RobotFault)
+    )

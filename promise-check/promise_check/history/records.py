@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from promise_check.history.answers import Answer, AuditLog, Finding, ListedEvent, Relation, Summary
 
-RobotFaultKind = Literal["fork", "wipe", "damage", "wreck", "forge", "clock", "revoke"]
+RobotFaultKind = Literal["fork", "wipe", "damage", "wreck", "forge", "clock", "revoke", "pause"]
 # docs/record-format.md: one seed salts this many consecutive entries of a boot.
 SEED_RUN_LENGTH = 256
 
