@@ -34,8 +34,7 @@ That commit had also changed the kill in `covers_a_robot_that_restarted_elsewher
 
 This left unanswered lines, poses and power cuts, which [two markers](state-lost-in-crash.md) now cover.
 
-A lost declaration is restored only within one boot of the operating system, and not by salvage, which cannot sign.
-After a reboot its age would need the downtime, which only the wall clock has.
+`loss.toml` restores a declaration only within one boot of the operating system, so an answered one is now [synced](declaration-lost-before-reboot.md).
 
 ## Cost
 
@@ -44,4 +43,4 @@ Such a request waits for one write to the page cache; if the file system hangs, 
 ## Test
 
 `keeps_the_zone_of_an_event_that_a_crash_lost`, `confirms_no_retained_value_whose_successor_was_answered_and_lost_in_a_crash` and
-`names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash`. In `known-issues/cases/`, `late_event_lost_before_salvage_is_covered.py` is expected to fail.
+`names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash`.

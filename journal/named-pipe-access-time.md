@@ -11,4 +11,4 @@ last write. No arrival is before the time 1. A second test showed that this misd
 descriptor, as systemd passes it, counts as marked. The cost: if the first agent opens a pipe read-only that another process holds, and its producer
 still writes at the agent's start, earlier lines are dated late. The kernel keeps no time of the first write.
 
-**Test.** `ignores_the_last_access_of_a_named_pipe_that_was_closed_since`. `known-issues/cases/line_in_named_pipe_is_dated_late.py` is expected to fail.
+**Test.** `ignores_the_last_access_of_a_named_pipe_that_was_closed_since`. [A later fix](named-pipe-holders.md) removed that cost.

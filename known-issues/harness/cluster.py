@@ -175,13 +175,6 @@ class Agent:
         self.directory.parent.mkdir(exist_ok=True)
         self.process, self.saved_ranges = None, []
 
-    def delay_spool_writes(self):
-        """Makes later runs write nothing but one seal each second."""
-        config = self.directory / "robot.toml"
-        lines = [line for line in config.read_text().splitlines() if "_interval_ms" not in line]
-        options = "[options]\nseal_interval_ms = 1000\ntail_interval_ms = 0"
-        config.write_text("\n".join(lines).replace("[options]", options))
-
     def start_process(self, *options):
         self.pending = collections.deque()
         with open(f"{self.directory}.log", "a") as log:

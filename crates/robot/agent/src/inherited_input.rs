@@ -8,6 +8,8 @@ use std::time::{Duration, SystemTime};
 use rustix::fs::{FsWord, OFlags, fcntl_getfl, fstatfs};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 
+use crate::pipe_holders::find_oldest_holder_age;
+
 /// The file system of anonymous pipes.
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
 /// Twice the default capacity of a pipe. The kernel resets it, and discards the content, when the last user closes it.
@@ -31,8 +33,12 @@ pub(crate) fn find_input_age(file: &File) -> io::Result<Duration> {
     } else if fstatfs(file)?.f_type == PIPEFS_MAGIC || is_held_open(file)? {
         (metadata.accessed()?, Ok(()))
     } else {
-        // The access time of a named pipe outlasts its content, so only the last write shows a wait.
-        (metadata.modified()?, fcntl_setpipe_size(file, MARKED_PIPE_BYTES).map(drop).map_err(io::Error::from))
+        // The access time of a named pipe outlasts its content, so the processes that hold it give a better bound.
+        let open_time = find_oldest_holder_age(file).and_then(|age| SystemTime::now().checked_sub(age));
+        let (access_time, write_time) = (metadata.accessed()?, metadata.modified()?);
+        // An earlier write shows that another process held it before them.
+        let empty_time = open_time.filter(|&time| time <= write_time).map_or(access_time, |time| time.max(access_time));
+        (empty_time, fcntl_setpipe_size(file, MARKED_PIPE_BYTES).map(drop).map_err(io::Error::from))
     };
     if let Err(error) = mark_result {
         tracing::debug!(%error, "a later agent cannot tell how long input has waited in this stream");

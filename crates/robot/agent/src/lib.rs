@@ -15,6 +15,7 @@ mod json;
 mod lines;
 pub mod messages;
 mod peer;
+mod pipe_holders;
 mod recorder;
 #[cfg(feature = "mcap")]
 pub mod replay;

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cbb_client::{Arrival, ClientError, Event, Omissions, RecordError, Robot, RobotStatus};
 use cbb_format::Citation;
@@ -21,6 +21,8 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a burst of input may wait for the spool before its events are refused.
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long further input is executed before the sync of a loss, so that a lagging producer shares that sync.
+const MAX_LOSS_FLUSH_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
 enum RequestError {
@@ -57,15 +59,36 @@ impl Session {
             watchdog: None,
             is_spool_stalled: false,
             is_loss_file_stalled: false,
+            stalled_entry_count: None,
             backlog_time: None,
         };
         let buffer = vec![0; READ_BUFFER_BYTES];
         Self { stream, buffer, splitter: LineSplitter::default(), line_arrival: None, executor }
     }
 
-    /// Reads once from the readable stream, executes each line that ends, and appends the responses
+    /// Reads from the readable stream, executes each line that ends, and appends the responses
     /// to `output`. Returns whether the stream continues.
     pub(crate) async fn handle_input(&mut self, output: &mut Vec<u8>) -> io::Result<bool> {
+        let loss_count = self.executor.robot.get_backdated_loss_count();
+        let mut is_open = self.execute_chunk(output).await;
+        let has_loss = self.executor.robot.get_backdated_loss_count() != loss_count;
+        if has_loss {
+            let start = Instant::now();
+            while matches!(is_open, Ok(true))
+                && start.elapsed() < MAX_LOSS_FLUSH_DELAY
+                && matches!(self.stream.wait_until_readable(Some(Duration::ZERO)), Ok(true))
+            {
+                is_open = self.execute_chunk(output).await;
+            }
+        }
+        self.executor.store_pending_state().await;
+        if has_loss {
+            self.executor.flush_losses().await;
+        }
+        is_open
+    }
+
+    async fn execute_chunk(&mut self, output: &mut Vec<u8>) -> io::Result<bool> {
         let chunk = self.stream.read_chunk(&mut self.buffer);
         // The last line may lack its line end, also if the stream ends with an error.
         let line_end = self.line_arrival.map(|arrival| (&b"\n"[..], arrival));
@@ -81,7 +104,6 @@ impl Session {
             self.line_arrival = self.splitter.has_partial_line().then(|| self.line_arrival.unwrap_or(arrival));
         }
         self.stream.mark_executed();
-        self.executor.store_pending_state().await;
         Ok(chunk?.is_some())
     }
 
@@ -110,6 +132,8 @@ struct RequestExecutor {
     watchdog: Option<InputWatchdog>,
     is_spool_stalled: bool,
     is_loss_file_stalled: bool,
+    /// The number of durable entries when the flush of a loss last timed out.
+    stalled_entry_count: Option<u64>,
     /// The monotonic time of the last event, if the client can have queued further ones.
     backlog_time: Option<u64>,
 }
@@ -174,6 +198,16 @@ impl RequestExecutor {
     async fn store_pending_state(&mut self) {
         let timeout = if self.is_loss_file_stalled { Duration::ZERO } else { WRITE_STALL_TIMEOUT };
         self.is_loss_file_stalled = tokio::time::timeout(timeout, self.robot.store_pending_state()).await.is_err();
+    }
+
+    /// Makes the declared losses durable, because only a sealed entry outlasts a reboot or reaches a salvage.
+    /// A stall is waited for only once.
+    async fn flush_losses(&mut self) {
+        let count_durable_entries = || self.robot.get_status().durable_entry_count;
+        if self.stalled_entry_count.is_none_or(|count| count != count_durable_entries()) {
+            let result = tokio::time::timeout(WRITE_STALL_TIMEOUT, self.robot.flush()).await;
+            self.stalled_entry_count = result.is_err().then(count_durable_entries);
+        }
     }
 
     fn record_event(&self, request: ParsedRequest, arrival: Arrival) -> Result<Response, RequestError> {

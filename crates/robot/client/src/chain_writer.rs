@@ -70,6 +70,10 @@ fn is_late(event_time: u64, entry_time: u64) -> bool {
     entry_time.saturating_sub(event_time) > MAX_EVENT_DELAY.as_nanos() as u64
 }
 
+fn contains_times(times: &Option<RangeInclusive<u64>>, earliest: u64, latest: u64) -> bool {
+    times.as_ref().is_some_and(|times| times.contains(&earliest) && times.contains(&latest))
+}
+
 /// The events refused since the last entry.
 #[derive(Clone, Copy, Default)]
 struct Refusals {
@@ -146,6 +150,12 @@ pub(crate) struct ChainWriter {
     entry_time: Option<u64>,
     /// The monotonic times that the latest adjacent overflow entries make incomplete.
     declared_times: Option<RangeInclusive<u64>>,
+    /// An earlier value of `declared_times`, and the sequence number of its last entry, which is not durable yet.
+    unwritten_declaration: Option<(RangeInclusive<u64>, u64)>,
+    /// An earlier value of `declared_times` whose entries are durable.
+    durable_declared_times: Option<RangeInclusive<u64>>,
+    /// The number of losses and late events whose time the durable entries did not declare.
+    backdated_loss_count: u64,
     /// The zones that `observed` events of this boot named for their first subjects.
     vehicle_zones: BTreeMap<Name, (Name, NewestUpdate)>,
     newest_zone: NewestUpdate,
@@ -201,6 +211,9 @@ impl ChainWriter {
             refused_schema_types: BTreeSet::new(),
             entry_time: None,
             declared_times: None,
+            unwritten_declaration: None,
+            durable_declared_times: None,
+            backdated_loss_count: 0,
             vehicle_zones: BTreeMap::new(),
             newest_zone: NewestUpdate::default(),
             newest_pose: NewestUpdate::default(),
@@ -325,8 +338,14 @@ impl ChainWriter {
         let get_entry_time = |writer: &Self| {
             latest.max(writer.head.monotonic_time).max(writer.refusals.map_or(0, |it| it.last_monotonic_time))
         };
-        if is_late(earliest, get_entry_time(self)) && !self.is_declared(earliest, get_entry_time(self)) {
-            self.add_refusals(0, now.saturating_sub(earliest));
+        if is_late(earliest, get_entry_time(self)) {
+            // A producer with a constant latency needs no sync for each event.
+            let is_durable = contains_times(&self.durable_declared_times, earliest, latest);
+            let loss_count = self.backdated_loss_count + u64::from(!is_durable);
+            if !self.is_declared(earliest, get_entry_time(self)) {
+                self.add_refusals(0, now.saturating_sub(earliest));
+            }
+            self.backdated_loss_count = loss_count;
         }
         self.entry_time = Some(get_entry_time(self));
         self.append_deferred_entries();
@@ -421,7 +440,11 @@ impl ChainWriter {
 
     /// Whether overflow entries already make the monotonic times from `earliest` to `latest` incomplete.
     fn is_declared(&self, earliest: u64, latest: u64) -> bool {
-        self.declared_times.as_ref().is_some_and(|times| times.contains(&earliest) && times.contains(&latest))
+        contains_times(&self.declared_times, earliest, latest)
+    }
+
+    pub fn get_backdated_loss_count(&self) -> u64 {
+        self.backdated_loss_count
     }
 
     /// Declares the span that the chain covers although some of its input is still unread.
@@ -606,6 +629,9 @@ impl ChainWriter {
         refusals.last_monotonic_time = now;
         self.refused_event_count = self.refused_event_count.saturating_add(count);
         if now.saturating_sub(age_ns) < self.head.monotonic_time {
+            let is_durable =
+                contains_times(&self.durable_declared_times, now.saturating_sub(age_ns), self.head.monotonic_time);
+            self.backdated_loss_count += u64::from(!is_durable);
             // Only markers precede the entries of refusals.
             let marker_count = if self.is_recovery_pending { 2 } else { u64::from(self.is_zone_unconfirmed) };
             self.add_pending_loss(now.cast_signed().saturating_sub_unsigned(age_ns), self.next_sequence + marker_count);
@@ -737,7 +763,9 @@ impl ChainWriter {
             for event_type in &std::mem::take(&mut self.refused_schema_types) {
                 self.append_event(&Event { event_type, retained: true, ..Event::default() });
             }
-            self.declared_times = Some(adjacent_times.map_or(start, |times| *times.start())..=self.head.monotonic_time);
+            let times = adjacent_times.map_or(start, |times| *times.start())..=self.head.monotonic_time;
+            self.unwritten_declaration.get_or_insert((times.clone(), self.head.sequence));
+            self.declared_times = Some(times);
         }
         let is_due = |(_, due_time): &mut (Anchor, u64)| self.is_shut_down || self.head.monotonic_time >= *due_time;
         if let Some((anchor, _)) = self.inherited_anchor.take_if(is_due) {
@@ -881,6 +909,9 @@ impl ChainWriter {
     pub fn mark_durable(&mut self, descriptor: &SegmentDescriptor) {
         self.closed_bytes -= u64::from(descriptor.uncompressed_bytes);
         self.durable_count = descriptor.range.sequences.last + 1;
+        if let Some((times, _)) = self.unwritten_declaration.take_if(|(_, sequence)| *sequence < self.durable_count) {
+            self.durable_declared_times = Some(times);
+        }
     }
 
     /// Provides an empty builder with buffers, so that recording need not allocate them.

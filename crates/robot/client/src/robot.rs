@@ -188,6 +188,12 @@ impl Robot {
         }
     }
 
+    /// Returns the number of losses and late events whose time earlier entries could have covered.
+    /// Only after [`Robot::flush`] does a power cut or a salvage leave that time incomplete.
+    pub fn get_backdated_loss_count(&self) -> u64 {
+        self.shared.recording.lock().chain.get_backdated_loss_count()
+    }
+
     /// Declares that the events come from a remote source, and its state. A shutdown then records
     /// no entry, so the span until the next boot is incomplete.
     pub fn set_input_state(&self, input_state: InputState) {

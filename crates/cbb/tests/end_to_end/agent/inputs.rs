@@ -193,6 +193,33 @@ async fn confirms_no_retained_value_whose_successor_was_answered_and_lost_in_a_c
     }
 }
 
+async fn wait_for_covered_time(cluster: &TestCluster, agent: &mut RunningAgent) -> Timestamp {
+    wait_until("a time is covered, and an event of it is late", async || {
+        let time = Timestamp::now();
+        tokio::time::sleep(2 * MAX_EVENT_DELAY).await;
+        agent.save_event(json!({"type": "tick", "urgent": true})).await;
+        let answer = run_query(cluster, &format!("--site plant --from {time} --to {time}")).await;
+        (answer["covered"] == json!(["cart"])).then_some(time)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn salvage_names_the_span_of_a_late_request_that_was_answered() {
+    let cluster = start_cluster_with_rarely_written_cart().await;
+    for mut request in [json!({"type": "obstacle"}), json!({"command": "report_dropped_events", "event_count": 1})] {
+        let mut agent = RunningAgent::start(&cluster, "cart", "");
+        agent.save_event(json!({"type": "tick", "urgent": true})).await;
+        let time = wait_for_covered_time(&cluster, &mut agent).await;
+        agent.send_request(json!({"command": "pause_upload"})).await;
+        request["age_ms"] = json!(Timestamp::now().duration_since(time).as_millis());
+        assert!(agent.send_request(&request).await["error"].is_null());
+        agent.kill().await;
+        cluster.run("robot salvage cart").await.assert_success();
+        assert_eq!(list_reasons_at(&cluster, time, "").await, BTreeSet::from(["overflow".into()]), "request={request}");
+    }
+}
+
 #[tokio::test]
 async fn names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash() {
     let cluster = start_cluster_with_rarely_written_cart().await;
@@ -203,14 +230,7 @@ async fn names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash(
     ] {
         let mut agent = RunningAgent::start(&cluster, "cart", "");
         agent.save_event(json!({"type": "tick", "urgent": true})).await;
-        let time = wait_until("a time is covered, and an event of it is late", async || {
-            let time = Timestamp::now();
-            tokio::time::sleep(2 * MAX_EVENT_DELAY).await;
-            agent.save_event(json!({"type": "tick", "urgent": true})).await;
-            let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time}")).await;
-            (answer["covered"] == json!(["cart"])).then_some(time)
-        })
-        .await;
+        let time = wait_for_covered_time(&cluster, &mut agent).await;
         if is_late {
             request["age_ms"] = json!(Timestamp::now().duration_since(time).as_millis());
         }

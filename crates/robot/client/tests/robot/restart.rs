@@ -105,3 +105,31 @@ async fn marks_each_segment_from_a_power_cut_until_an_event_names_the_zone() {
     let types = types.replace("unconfirmed_zone", "marker");
     assert_eq!(Vec::from_iter(types.split(" boot ").skip(1).take(runs.len())), runs.map(|(.., expected)| expected));
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_event_needs_a_flush_only_outside_a_durable_declaration() {
+    let (_machine, robot) = start_in_aisle().await;
+    sleep(100 * INTERVAL).await;
+    for (age, expected_count) in [(INTERVAL, 0), (10 * INTERVAL, 1), (10 * INTERVAL, 1), (50 * INTERVAL, 2)] {
+        robot.record(&create_event(b"")).unwrap();
+        robot.record(&Event { age, ..create_event(b"") }).unwrap();
+        assert_eq!(robot.get_backdated_loss_count(), expected_count, "age={age:?}");
+        robot.flush().await.unwrap();
+        sleep(INTERVAL).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no overflow")]
+async fn known_issue_power_cut_loses_a_declaration_that_was_not_flushed() {
+    let cluster = FakeCluster::start().await;
+    let mut machine = TestRobot::enroll(&cluster, 1);
+    let robot = machine.start();
+    sleep(50 * INTERVAL).await;
+    robot.report_dropped_events(1, 40 * INTERVAL);
+    robot.abort();
+    machine.cut_power(0);
+    machine.drain().await;
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    assert!(entries.iter().any(|entry| entry.event_type == "cbb.overflow"), "no overflow");
+}
