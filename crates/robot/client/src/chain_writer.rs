@@ -562,6 +562,10 @@ impl ChainWriter {
                 self.append_deferred_entries();
             }
             if self.input_state.is_none() {
+                if self.is_zone_unconfirmed {
+                    // The next boot needs the marker and the shutdown entry in one segment.
+                    self.close_segment();
+                }
                 if std::mem::take(&mut self.is_zone_unconfirmed) {
                     self.append_marker(system::UNCONFIRMED_ZONE);
                 }
