@@ -32,6 +32,8 @@ const OUTAGE_READ_TIMEOUT: Duration = Duration::from_millis(250);
 const MARKER_TIMEOUT: Duration = Duration::from_secs(15);
 /// A read of a hung mount blocks its thread, also after its timeout.
 const MAX_BLOCKED_MARKER_READS: usize = 32;
+/// The same for all other reads. Host names are resolved on the same pool of 512 threads.
+const MAX_BLOCKED_OBJECT_READS: usize = 128;
 const READ_BACK_BYTES: usize = 8 << 20;
 const MAX_CONCURRENT_READ_BACKS: usize = 4;
 const SECTOR_BYTES: u64 = 512;
@@ -81,6 +83,7 @@ pub(crate) struct Objects {
     /// The versions that could not be read, so that reads go to the current one. A repair makes that intact.
     superseded_versions: Mutex<BTreeSet<ObjectName>>,
     marker_permits: Arc<Semaphore>,
+    object_permits: Arc<Semaphore>,
     /// The start of the first read of the marker since the last reply. That read is repeated every few seconds.
     silence_start: Mutex<Option<Instant>>,
     /// Grows with each step of a pass, an import or a scrub.
@@ -99,6 +102,7 @@ impl Objects {
             injected_read_delay,
             superseded_versions: Mutex::default(),
             marker_permits: Semaphore::new(MAX_BLOCKED_MARKER_READS).into(),
+            object_permits: Semaphore::new(MAX_BLOCKED_OBJECT_READS).into(),
             silence_start: Mutex::default(),
             progress_count: AtomicU64::default(),
         }
@@ -131,10 +135,20 @@ impl Objects {
     async fn read_marker(&self, path: &str) -> Result<(), Error> {
         let (backend, location) = (self.backend.clone(), Path::from(path));
         let read = async move { backend.get_store().await?.get(&location).await.map(drop) };
+        self.limit_read(path, &self.marker_permits, read).await
+    }
+
+    /// Runs `read` of `path`. In a directory, it holds one of `permits` until its thread is free, even if it is cancelled.
+    async fn limit_read<T: Send + 'static>(
+        &self,
+        path: &str,
+        permits: &Arc<Semaphore>,
+        read: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Result<T, Error> {
         if self.backend.get_file_path(path).is_none() {
             return read.await;
         }
-        let permit = self.marker_permits.clone().acquire_owned().await;
+        let permit = permits.clone().acquire_owned().await;
         tokio::spawn(read.inspect(|_| drop(permit))).await?
     }
 
@@ -177,9 +191,12 @@ impl Objects {
             tokio::time::sleep(self.injected_read_delay).await;
         }
         let (is_head, version) = (options.head, object.version.clone());
-        let path = Path::from(object.path.as_str());
-        let result = self.backend.get_store().await?.get_opts(&path, GetOptions { version, ..options }).await?;
-        Ok((result.meta.clone(), if is_head { Bytes::new() } else { result.bytes().await? }))
+        let (backend, path) = (self.backend.clone(), Path::from(object.path.as_str()));
+        let read = async move {
+            let result = backend.get_store().await?.get_opts(&path, GetOptions { version, ..options }).await?;
+            Ok((result.meta.clone(), if is_head { Bytes::new() } else { result.bytes().await? }))
+        };
+        self.limit_read(&object.path, &self.object_permits, read).await
     }
 
     /// Reads `object`, or else its current version, whose bytes the reader verifies like any others. A copy
@@ -461,6 +478,27 @@ mod tests {
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     use super::*;
+
+    #[tokio::test]
+    async fn cancelled_reads_of_a_hung_directory_leave_blocking_threads_free() {
+        let directory = tempfile::tempdir().unwrap();
+        let objects = Objects::new(Backend::new_directory(directory.path(), "fleet"), || Some(1), Duration::ZERO);
+        objects.write_identity_marker(1).await.unwrap();
+        let intact_object = objects.upload("intact".into(), "data".into()).await.unwrap();
+        // Opening a named pipe blocks until it has a writer.
+        let (hung_object, pipe_path) = (ObjectName::new_current("hung"), directory.path().join("fleet/hung"));
+        assert!(std::process::Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
+        for _ in 0..600 {
+            assert!(objects.read_range(&hung_object, 0..4).now_or_never().is_none());
+            tokio::task::yield_now().await;
+        }
+        let result = objects.check_location().await;
+
+        // The runtime waits for its threads at the end of the test, so the writer must stay open.
+        std::mem::forget(std::fs::File::options().read(true).write(true).open(pipe_path).unwrap());
+        result.unwrap();
+        assert_eq!(objects.read_range(&intact_object, 0..4).await.unwrap(), "data");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn reads_fail_quickly_only_while_the_store_is_silent() {
