@@ -49,12 +49,13 @@ async fn salvage_segments(
         json!({ "robot": request.robot, "segment_count": segment_count, "include_expired": request.include_expired });
     state.record_audit(&principal, "robot.salvage", Some(site), &details).await?;
 
-    let matches = (match_expired_entries(&state.node, robot.id, segments.clone()).await)
-        .map_err(|cause| HttpError::unavailable(format!("cannot check which entries have expired: {cause}")))?;
+    let matches = (match_expired_entries(&state.node, robot.id, segments.clone()).await).map_err(|cause| {
+        HttpError::unavailable(format!("cannot check which entries are saved or have expired: {cause}"))
+    })?;
     let (replica, user, include_expired) = (&state.node.replica, &principal.name, request.include_expired);
     let submit = |(segment, expiry): (Bytes, ExpiryMatch)| async move {
         match expiry {
-            ExpiryMatch::Proven => Ok(()),
+            ExpiryMatch::Saved | ExpiryMatch::Proven => Ok(()),
             ExpiryMatch::Probable if !include_expired => Err(SubmitError::Invalid(EXPIRED_CAUSE.into())),
             _ => replica.submit_segment(robot.id, segment, user).await.map(drop),
         }

@@ -64,3 +64,26 @@ async fn next_pass_deletes_the_expired_backlog_of_an_old_image() {
         cluster.run("scrub").await.assert_success();
     }
 }
+
+#[tokio::test]
+async fn salvage_after_a_revocation_stores_only_the_unsaved_segments() {
+    let (cluster, start) = (start_with_robots(NO_ARCHIVE, &["cart"]).await, Timestamp::now());
+    record_with(&cluster, "cart", "", &[]).await;
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "lidar", "payload": 1})]).await;
+    crate::robot_faults::copy_directory(&cluster.get_path("cart"), &cluster.get_path("copy"));
+    record_with(&cluster, "cart", "", &[]).await;
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "impact", "payload": 2})]).await;
+    cluster.run("robot revoke cart --reason wreck").await.assert_success();
+    cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
+    advance_clocks(&cluster, 2).await;
+
+    cluster.run("robot salvage copy").await.assert_success();
+    assert_eq!(count_payloads(&cluster, start, "lidar").await, 1);
+    cluster.run("retention apply").await.assert_success();
+    assert_eq!(count_payloads(&cluster, start, "lidar").await, 0);
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+
+    cluster.run("robot salvage cart").await.assert_success();
+    assert_eq!(count_payloads(&cluster, start, "impact").await, 1);
+    assert_eq!(list_finding_kinds(&cluster).await, ["after_revocation"]);
+}

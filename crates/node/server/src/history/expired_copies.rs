@@ -1,12 +1,13 @@
-//! Recognizes salvaged segments whose entries retention has already redacted or deleted.
+//! Recognizes salvaged segments whose entries are already saved as sealed, or which retention has redacted or deleted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cbb_control_state::Robot;
 use cbb_format::{
-    DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags,
-    Timestamp,
+    DecodedSegment, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
+    SummaryFlags, Timestamp,
 };
 use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, TrafficClass};
@@ -23,6 +24,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 pub enum ExpiryMatch {
     /// It has no expired entry, or it contradicts them.
     None,
+    /// It has no seal, or that of a revoked key, and a majority of the replicas can read its entries as sealed. Saving it
+    /// would add a marked copy that outlives them.
+    Saved,
     /// It ends among deleted entries whose clocks agree with its own, or it repeats expired entries that are not sealed.
     Probable,
     /// Its entries are held as sealed, by hash, and some have expired. Saving it could add only their payloads.
@@ -30,7 +34,14 @@ pub enum ExpiryMatch {
 }
 
 #[derive(Serialize, Deserialize)]
-struct MatchExpiredEntries(Vec<Option<Summary>>);
+struct Candidate {
+    summary: Summary,
+    /// Whether it would be saved outside the sealed stream, so that the store cannot recognize a duplicate.
+    has_other_class: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct MatchExpiredEntries(Vec<Option<Candidate>>);
 
 impl Rpc for MatchExpiredEntries {
     const METHOD: &'static str = "history.match_expired_entries";
@@ -38,12 +49,25 @@ impl Rpc for MatchExpiredEntries {
     type Response = Result<Vec<ExpiryMatch>, String>;
 }
 
-/// Compares `summary` with its stream in `store`.
-async fn match_stream(store: &Store, summary: Summary) -> Result<ExpiryMatch, StoreError> {
+/// Whether `store` has the entries of `summary` by hash, and can read them.
+async fn has_readable_entries(store: &Store, summary: &Summary) -> Result<bool, StoreError> {
+    let (stream, sequences) = (summary.stream, summary.range.sequences);
+    match store.find_entry(&stream, sequences.last, &summary.range.last_hash).await? {
+        Some((held, false)) if held.sequences.first <= sequences.first => {}
+        _ => return Ok(false),
+    }
+    let records = store.read_records(&stream, sequences, usize::MAX).await?.records;
+    let readable = records.iter().filter(|it| !it.is_tombstone()).map(|it| it.get_summary().range.sequences);
+    Ok(SequenceSet::from_iter([sequences]).subtract(&readable.collect()).is_empty())
+}
+
+/// Compares `summary` with its stream in `store`. It returns [`ExpiryMatch::Saved`] only with `matches_unexpired`.
+async fn match_stream(store: &Store, summary: Summary, matches_unexpired: bool) -> Result<ExpiryMatch, StoreError> {
     let (stream, range) = (summary.stream, summary.range);
     let flags = SummaryFlags(SummaryFlags::EXPIRED.0 | SummaryFlags::REDACTED.0);
     if store.find_first_block(&stream, range.sequences, move |block| block.flags.intersects(flags)).await?.is_none() {
-        return Ok(ExpiryMatch::None);
+        let is_saved = matches_unexpired && has_readable_entries(store, &summary).await?;
+        return Ok(if is_saved { ExpiryMatch::Saved } else { ExpiryMatch::None });
     }
     let last = range.sequences.last;
     if let Some((held, false)) = store.find_entry(&stream, last, &range.last_hash).await? {
@@ -64,15 +88,16 @@ async fn match_stream(store: &Store, summary: Summary) -> Result<ExpiryMatch, St
 }
 
 pub(super) fn register_handler(node: &Arc<Node>) {
-    crate::operations::register(node, |node, MatchExpiredEntries(summaries)| async move {
-        let mut matches = vec![ExpiryMatch::None; summaries.len()];
-        for (summary, result) in summaries.into_iter().zip(&mut matches) {
-            let Some(summary) = summary else { continue };
+    crate::operations::register(node, |node, MatchExpiredEntries(candidates)| async move {
+        let mut matches = vec![ExpiryMatch::None; candidates.len()];
+        for (candidate, result) in candidates.into_iter().zip(&mut matches) {
+            let Some(Candidate { summary, has_other_class }) = candidate else { continue };
             // A copy can lack the seals of its original, or arrive after its key was revoked.
             for class in [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed] {
                 let summary = Summary { stream: StreamKey { class, ..summary.stream }, ..summary.clone() };
                 let is_archived = node.store.get_archived_sequences(&summary.stream).overlaps(summary.range.sequences);
-                let found = match match_stream(&node.store, summary).await {
+                let matches_unexpired = has_other_class && class == StreamClass::Sealed;
+                let found = match match_stream(&node.store, summary, matches_unexpired).await {
                     // The object is beyond repair, so the segment may be the last copy of its unexpired events.
                     Err(StoreError::Corrupt { .. }) if is_archived => ExpiryMatch::None,
                     result => result.map_err(|error| error.to_string())?,
@@ -86,11 +111,15 @@ pub(super) fn register_handler(node: &Arc<Node>) {
     });
 }
 
-fn summarize_segment(robot: RobotId, bytes: &Bytes) -> Option<Summary> {
+fn summarize_segment(robot: &Robot, bytes: &Bytes) -> Option<Candidate> {
     let (segment, mut decoded) = (Segment::parse(bytes.clone()).ok()?, DecodedSegment::default());
     decoded.decode(&segment).ok()?;
-    let stream = StreamKey { robot, chain: segment.chain, class: StreamClass::Sealed };
-    Some(Summary::extract(stream, &segment, &decoded, Timestamp::MAX, |_| true))
+    let stream = StreamKey { robot: robot.id, chain: segment.chain, class: StreamClass::Sealed };
+    let is_revoked = |key_id| robot.get_key(key_id).is_some_and(|key| key.revocation.is_some());
+    Some(Candidate {
+        summary: Summary::extract(stream, &segment, &decoded, Timestamp::MAX, |_| true),
+        has_other_class: segment.seals.is_empty() || segment.seals.iter().any(|seal| is_revoked(seal.key_id)),
+    })
 }
 
 /// Compares each of the unverified `segments` of `robot` with its replicas. It fails unless a majority answers.
@@ -100,13 +129,19 @@ pub async fn match_expired_entries(
     segments: Vec<Bytes>,
 ) -> Result<Vec<ExpiryMatch>, String> {
     let (state, mut matches) = (node.control.get_state(), vec![ExpiryMatch::None; segments.len()]);
-    let Some(shard) = state.get_robot_shard(robot).filter(|_| may_have_expired_entries(&state)) else {
+    let Some((shard, robot)) = state.get_robot_shard(robot).zip(state.robots.get(robot).cloned()) else {
         return Ok(matches);
     };
-    let summarize = move || segments.iter().map(|bytes| summarize_segment(robot, bytes)).collect();
+    let summarize = move || segments.iter().map(|bytes| summarize_segment(&robot, bytes)).collect();
     let request = MatchExpiredEntries(node.platform.run_blocking(WorkClass::Repair, summarize).await);
-    for found in call_replicas(node, &[shard], &request, CALL_TIMEOUT).await?.into_values() {
-        matches.iter_mut().zip(found).for_each(|(result, found)| *result = found.max(*result));
+    if !may_have_expired_entries(&state) && !request.0.iter().flatten().any(|candidate| candidate.has_other_class) {
+        return Ok(matches);
+    }
+    let replies = call_replicas(node, &[shard], &request, CALL_TIMEOUT).await?;
+    for (index, result) in matches.iter_mut().enumerate() {
+        let found = replies.values().filter_map(|reply| reply.get(index).copied());
+        let has_majority = found.clone().filter(|it| *it == ExpiryMatch::Saved).count() > shard.replicas.len() / 2;
+        *result = found.filter(|it| has_majority || *it != ExpiryMatch::Saved).max().unwrap_or(ExpiryMatch::None);
     }
     Ok(matches)
 }
