@@ -108,13 +108,8 @@ async fn restore_node(arguments: &RestoreArguments, context: &Context) -> anyhow
         backup.check_cluster_stopped(&platform).await?;
         check_seed(&backup, &arguments.node)?;
     }
-    let verb = if backup.restore_identity(&arguments.node, &config)? { "Restored" } else { "Kept" };
+    let verb = if backup.restore_identity(&platform, &arguments.node, &config).await? { "Restored" } else { "Kept" };
     print_line(format!("{verb} the identity of {}.", arguments.node))?;
-    if platform.network.connect(&config.listen_address.to_string()).await.is_ok() {
-        return Err(
-            BadInput::new(format!("node {} is running; stop it and repeat this command", arguments.node)).into()
-        );
-    }
     let (control_directory, superseded_directory) = (config.get_control_directory(), config.get_superseded_directory());
     if let Some(error) = save_superseded_state(&platform, &control_directory, &superseded_directory).await? {
         eprintln!("The changes that only this disk has cannot be recovered: {error}");

@@ -171,6 +171,8 @@ pub enum AccessCommand {
     AdvanceWebhookCursor(u64),
     /// Makes this the current authority, unless that one already excludes as many removed nodes.
     ReplaceAuthority(ApiAuthority),
+    /// Adds an authority that a restore has lost, before those that exclude more removed nodes. Idempotent.
+    RecoverAuthority(ApiAuthority),
 }
 
 /// The tables of tokens and audit heads.
@@ -211,10 +213,15 @@ impl Access {
                 Ok(())
             }
             AccessCommand::ReplaceAuthority(authority) => {
-                let authorities = Arc::make_mut(&mut self.later_authorities);
-                if authorities.last().is_none_or(|current| current.removed_node_count < authority.removed_node_count) {
-                    authorities.push(authority);
-                    authorities.drain(..authorities.len().saturating_sub(MAX_LATER_AUTHORITIES));
+                let current = self.later_authorities.last();
+                if current.is_none_or(|current| current.removed_node_count < authority.removed_node_count) {
+                    self.insert_authority(authority);
+                }
+                Ok(())
+            }
+            AccessCommand::RecoverAuthority(authority) => {
+                if self.find_authority(&authority.certificate).is_none() {
+                    self.insert_authority(authority);
                 }
                 Ok(())
             }
@@ -226,6 +233,32 @@ impl Access {
                 Ok(())
             }
         }
+    }
+
+    fn find_authority(&self, certificate: &str) -> Option<&ApiAuthority> {
+        self.later_authorities.iter().find(|authority| authority.certificate == certificate)
+    }
+
+    fn insert_authority(&mut self, authority: ApiAuthority) {
+        let authorities = Arc::make_mut(&mut self.later_authorities);
+        let index = authorities.partition_point(|other| other.removed_node_count <= authority.removed_node_count);
+        authorities.insert(index, authority);
+        authorities.drain(..authorities.len().saturating_sub(MAX_LATER_AUTHORITIES));
+    }
+
+    /// Returns the commands that add the authorities which only `superseded` has. A restore has undone their removals,
+    /// so they exclude no more nodes than their predecessor, and a repeated removal replaces them.
+    pub(crate) fn list_authority_commands(&self, superseded: &Self) -> Vec<AccessCommand> {
+        let (mut commands, mut removed_node_count) = (Vec::new(), 0);
+        for old in superseded.later_authorities.iter() {
+            match self.find_authority(&old.certificate) {
+                Some(known) => removed_node_count = known.removed_node_count,
+                None => {
+                    commands.push(AccessCommand::RecoverAuthority(ApiAuthority { removed_node_count, ..old.clone() }))
+                }
+            }
+        }
+        commands
     }
 
     fn create_tokens(&mut self, tokens: Vec<AccessToken>, time: i64) -> Result<(), CommandError> {

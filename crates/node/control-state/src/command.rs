@@ -102,6 +102,9 @@ pub enum Command {
     /// Registers a shard as it was before a restore. It has no effect once the restoration is complete, or if the
     /// shard conflicts with this state.
     RecoverShard(Box<ShardRecovery>),
+    /// Adds the keys that a node had before a restore to its former ones, so that what they signed verifies. An unknown
+    /// node is registered as removed. Idempotent.
+    RecoverNodeKeys(Box<Node>),
 }
 
 impl Command {
@@ -128,6 +131,7 @@ impl Command {
                 | Self::UpdateNode(_)
                 | Self::AnnounceNodeKey { .. }
                 | Self::RotateNodeKey { .. }
+                | Self::RecoverNodeKeys(_)
                 | Self::SetNodeStatus { .. }
         )
     }

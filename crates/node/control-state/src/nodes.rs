@@ -69,7 +69,7 @@ pub struct Node {
     pub api_address: String,
     /// The current key.
     pub key: NodeKey,
-    /// The keys that were rotated out, oldest first.
+    /// The keys that a rotation or a restore has replaced.
     pub former_keys: Vec<NodeKey>,
     /// The key to which the node is changing. Peers already accept it.
     pub next_key: Option<NodeKey>,
@@ -82,7 +82,7 @@ pub struct Node {
 }
 
 impl Node {
-    /// Iterates over all keys with which the node may have signed, oldest first.
+    /// Iterates over all keys with which the node may have signed.
     pub fn iter_keys(&self) -> impl Iterator<Item = &NodeKey> {
         self.former_keys.iter().chain([&self.key]).chain(&self.next_key)
     }
@@ -249,6 +249,24 @@ impl Nodes {
                 CommandError::Conflict(format!("node {} has not announced key {public_key}", node.name))
             })?;
             node.former_keys.push(std::mem::replace(&mut node.key, key));
+        }
+        Ok(())
+    }
+
+    /// Returns the keys of `old` that no node has, unless its id is another node's.
+    pub(crate) fn list_missing_keys(&self, old: &Node) -> Vec<NodeKey> {
+        let is_same_node = self.get(old.id).is_none_or(|node| node.name == old.name);
+        old.iter_keys().filter(|key| is_same_node && !self.by_key.contains_key(&key.public_key)).cloned().collect()
+    }
+
+    pub(crate) fn recover_keys(&mut self, old: Node) -> Result<(), CommandError> {
+        let keys = self.list_missing_keys(&old);
+        keys.iter().try_for_each(|key| self.index_key(old.id, key.public_key))?;
+        if let Some(node) = self.by_id.get_mut(&old.id).map(Arc::make_mut) {
+            node.former_keys.extend(keys);
+        } else {
+            self.by_id.insert(old.id, Arc::new(Node { status: NodeStatus::Removed, ..old }));
+            self.removed_count += 1;
         }
         Ok(())
     }

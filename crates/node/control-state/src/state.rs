@@ -198,6 +198,7 @@ impl ControlState {
             Command::UpdateNode(update) => self.nodes.update(update),
             Command::AnnounceNodeKey { node, public_key, time } => self.nodes.announce_key(node, public_key, time),
             Command::RotateNodeKey { node, public_key } => self.nodes.rotate_key(node, public_key),
+            Command::RecoverNodeKeys(node) => self.nodes.recover_keys(*node),
             Command::SetNodeStatus { node, status, time, actor } => self.set_node_status(node, status, time, actor),
             Command::SetNodeDown { node, down_since } => self.nodes.set_down(node, down_since),
             Command::SetPlacementSettings(settings) => settings.validate().map(|()| self.settings = settings),

@@ -11,7 +11,7 @@ use crate::*;
 pub const RECOVERY_PASS_COUNT: usize = 3;
 
 impl ControlState {
-    /// Returns the commands that add the sites, shards, robots, findings, holds, node labels and log keys which only
+    /// Returns the commands that add the sites, shards, robots, findings, holds, node labels, keys and authorities which only
     /// `superseded` has, and that extend the retention rules and clock error bounds to its own. They undo no later change
     /// but a shorter rule or bound, so `superseded` may be of any age. One that conflicts with such a change fails.
     pub fn list_recovery_commands(&self, superseded: &Self) -> Vec<Command> {
@@ -22,6 +22,8 @@ impl ControlState {
                 commands.push(Command::Transparency(TransparencyCommand::Configure(change)));
             }
         }
+        let nodes = superseded.nodes.iter().filter(|node| !self.nodes.list_missing_keys(node).is_empty());
+        commands.extend(nodes.map(|node| Command::RecoverNodeKeys(Box::new(Node::clone(node)))));
         commands.extend(superseded.sites.iter().flat_map(|site| self.list_site_commands(site)));
         commands.extend(superseded.shards.iter().filter_map(|shard| self.create_robots_command(superseded, shard)));
         let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
@@ -44,6 +46,7 @@ impl ControlState {
         if self.precedes(superseded) {
             commands.extend(superseded.sites.iter().filter_map(|site| self.create_clock_bound_command(site)));
             commands.extend(superseded.nodes.iter_members().filter_map(|node| self.create_label_command(node)));
+            commands.extend(self.access.list_authority_commands(&superseded.access).into_iter().map(Command::Access));
         }
         if self.precedes(superseded) || self.retention.change_count < superseded.retention.change_count {
             let changes = self.retention.rules.list_extensions(&superseded.retention.rules).into_iter();

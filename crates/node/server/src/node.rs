@@ -251,8 +251,9 @@ async fn keep_membership_current(control: Control, identity: Arc<IdentityFile>) 
         let state = states.borrow_and_update().clone();
         let (seeds, current) = (list_seeds(&state), identity.get());
         let own_address = state.nodes.get(control.get_node_id()).map(|node| node.api_address.clone());
-        let has_new_authority = (state.access.later_authorities.last())
-            .is_some_and(|authority| authority.certificate != current.membership.get_current_authority().certificate);
+        let certificates = state.access.later_authorities.iter().map(|authority| &authority.certificate);
+        let has_new_authority = certificates.len() > 0
+            && certificates.ne(current.membership.later_authorities.iter().map(|authority| &authority.certificate));
         if let Some(api_address) = own_address
             && (has_new_authority
                 || (&seeds, &api_address) != (&current.membership.seeds, &current.membership.api_address))

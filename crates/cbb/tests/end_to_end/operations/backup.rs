@@ -1,6 +1,7 @@
 //! Backup, and restore after the loss of every node.
 
 mod later_changes;
+mod node_keys;
 mod surviving_disks;
 
 use std::os::unix::fs::PermissionsExt;
@@ -36,11 +37,15 @@ pub async fn restore_cluster(cluster: &TestCluster) {
 }
 
 async fn restore_cluster_on(cluster: &TestCluster, state_index: usize) {
-    let indexes = 0..cluster.nodes.node_count();
-    for index in indexes.clone() {
+    for index in 0..cluster.nodes.node_count() {
         let options = if index == state_index { "--control-state" } else { "" };
         cluster.run(&format_restore(index, options)).await.assert_success();
     }
+    start_nodes(cluster).await;
+}
+
+async fn start_nodes(cluster: &TestCluster) {
+    let indexes = 0..cluster.nodes.node_count();
     for result in futures::future::join_all(indexes.map(|index| cluster.nodes.start_node(index))).await {
         result.unwrap();
     }
@@ -49,6 +54,15 @@ async fn restore_cluster_on(cluster: &TestCluster, state_index: usize) {
 
 #[tokio::test]
 async fn sole_surviving_node_restores_the_cluster_with_its_data() {
+    check_restore_from_sole_survivor(0).await;
+}
+
+#[tokio::test]
+async fn sole_surviving_node_joins_a_control_state_that_is_restored_on_a_new_machine() {
+    check_restore_from_sole_survivor(1).await;
+}
+
+async fn check_restore_from_sole_survivor(state_index: usize) {
     let cluster = TestCluster::start().await;
     enroll_robot(&cluster, "cart").await;
     record_event(&cluster, "cart", "before").await;
@@ -64,7 +78,7 @@ async fn sole_surviving_node_restores_the_cluster_with_its_data() {
         .assert_error(3, "\"node-3\" did not answer");
     cluster.run(&format_restore(0, "--control-state")).await.assert_error(2, "node-1 is running");
     cluster.nodes.stop_node(0).await.unwrap();
-    restore_cluster(&cluster).await;
+    restore_cluster_on(&cluster, state_index).await;
 
     record_event(&cluster, "cart", "after").await;
     assert_eq!(list_field(&query_site(&cluster).await["events"], "type"), ["before", "after"]);

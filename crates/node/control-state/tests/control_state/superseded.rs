@@ -42,6 +42,22 @@ fn recovers_later_notes_on_a_finding_of_the_backup() {
 }
 
 #[test]
+fn recovered_node_keys_verify_but_admit_no_member() {
+    let mut old = create_state(3, 3);
+    let (mut state, node, public_key) = (restore_backup(&old), NodeId(1), derive_key(1));
+    let expected_key = old.nodes.get(node).unwrap().key.clone();
+    old.apply(Command::AnnounceNodeKey { node, public_key, time: 1 }).unwrap();
+    old.apply(Command::RotateNodeKey { node, public_key }).unwrap();
+    let joined_node = add_node(&mut old, 0, Labels::new());
+    recover_changes(&mut state, &old);
+    let restored = state.nodes.get(node).unwrap();
+    assert_eq!((&restored.key, &restored.next_key), (&expected_key, &None));
+    assert_eq!(restored.former_keys, [NodeKey { public_key, since: 1 }]);
+    assert_eq!(state.nodes.get(joined_node).unwrap().key, old.nodes.get(joined_node).unwrap().key);
+    assert_eq!((state.nodes.count_members(), state.nodes.iter_members().count()), (3, 3));
+}
+
+#[test]
 fn keeps_what_later_rules_keep_and_ignores_earlier_rules() {
     let mut old = create_state(3, 3);
     set_rule(&mut old, &["lidar", "image", "pose"], Some(100));

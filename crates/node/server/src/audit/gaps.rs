@@ -344,7 +344,7 @@ fn compute_gap(copies: &Copies, request: &AssessNode, assessments: &[Assessment]
     let heads = state.access.audit_heads.values().filter(|head| head.node == request.node);
     let last_entry_time = heads.map(|head| head.max_time).max();
     let replication_time = assessments.iter().filter_map(|it| it.replication_age).min().map(convert_age);
-    let join_time = state.nodes.get(request.node)?.iter_keys().next()?.since;
+    let join_time = state.nodes.get(request.node)?.iter_keys().map(|key| key.since).min()?;
     let to = convert_age(request.uptime);
     Some(Gap { from: replication_time.max(last_entry_time).unwrap_or(join_time).min(to), to, departed_node: None })
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_api::history::DamageInfo;
 use cbb_control_state::{AccessCommand, AuditHead, Command};
-use cbb_format::{Finding, FindingKind};
+use cbb_format::{Finding, FindingKind, Hash};
 use cbb_platform::WorkClass;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -23,24 +23,39 @@ const VERIFICATION_INTERVAL: Duration = Duration::from_secs(3600);
 /// A chain that no node has is sought in the archive at doubling intervals after the start, up to this many passes.
 const PASSES_PER_ARCHIVE_READ: u64 = 64;
 
-/// Proposes the heads of this node's copies, also those of a writer that has died.
-pub(super) async fn commit_heads(copies: Arc<Copies>) {
-    for chain in copies.list_local_chains().await {
+/// Notes the uncommitted heads of the local copies of `chains`. Returns the chains whose end does not verify.
+async fn load_heads(copies: &Copies, chains: impl IntoIterator<Item = Hash>) -> Vec<Hash> {
+    let mut unverified_chains = Vec::new();
+    for chain in chains {
         let committed_length =
             copies.control.get_state().access.audit_heads.get(&chain).map_or(0, |head| head.byte_count);
-        if copies.get_local_length(chain).await > committed_length {
+        let local_length = copies.get_local_length(chain).await;
+        if local_length > committed_length {
             let bytes = copies.read_local_copy(chain).await;
             let head = copies.verify_copy(chain, bytes, WorkClass::Reserved).await.head;
+            unverified_chains.extend((head.byte_count < local_length).then_some(chain));
             if head.node == copies.control.get_node_id() {
                 copies.note_single_copy(head.clone());
             }
             copies.note_durable_head(head);
         }
     }
+    unverified_chains
+}
+
+/// Proposes the heads of this node's copies, also those of a writer that has died.
+pub(super) async fn commit_heads(copies: Arc<Copies>) {
+    let count_keys = || copies.control.get_state().nodes.iter().flat_map(|node| node.iter_keys()).count();
+    let mut key_count = count_keys();
+    let mut unverified_chains = load_heads(&copies, copies.list_local_chains().await).await;
     copies.are_heads_loaded.send_replace(true);
     let mut previous_heads = Vec::new();
     loop {
         sleep(COMMIT_INTERVAL).await;
+        // A restored or lagging control state gets a writer's key only later.
+        if std::mem::replace(&mut key_count, count_keys()) != key_count {
+            unverified_chains = load_heads(&copies, unverified_chains).await;
+        }
         let heads = copies.list_uncommitted_heads();
         // A peer steps in only when the writer has left the same head uncommitted for an interval.
         let is_due = |head: &&AuditHead| head.node == copies.control.get_node_id() || previous_heads.contains(*head);

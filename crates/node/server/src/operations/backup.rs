@@ -1,6 +1,6 @@
 //! Backup and restore of the control state and the keys. Recorded data is in the archive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +12,13 @@ use cbb_consensus::ControlError;
 pub use cbb_consensus::save_superseded_state;
 use cbb_control_state::{Command, CommandError, ControlState, RECOVERY_PASS_COUNT, Restoration, Version1State};
 use cbb_crypto::sha256;
-use cbb_format::{Hash, NodeId, PublicKey, SigningKey};
+use cbb_format::{Hash, NodeId, PublicKey};
 use cbb_platform::{Platform, WorkClass};
 use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use super::archived_keys::{derive_public_key, read_key_seed};
 use super::archived_state::{ArchivedState, list_copies, read_latest_copy};
 use crate::config::NodeConfig;
 use crate::identity::list_seeds;
@@ -49,6 +50,9 @@ pub enum BackupError {
     /// A restore would replace the state of a cluster that is running.
     #[error("node {0} is running; stop all nodes before --control-state, and use it on one node only")]
     NodeRunning(String),
+    /// A restore would change the files of a node that is running.
+    #[error("node {0} is running; stop it and repeat this command")]
+    OwnNodeRunning(String),
     /// A file could not be written.
     #[error("cannot write {path}: {cause}")]
     Io {
@@ -82,7 +86,7 @@ impl Rpc for ReadKeys {
 
 impl NodeKeys {
     fn get_public_key(&self) -> PublicKey {
-        SigningKey::from_seed(self.key_seed.0).get_public_key()
+        derive_public_key(&self.key_seed)
     }
 }
 
@@ -144,7 +148,7 @@ impl Backup {
     }
 
     /// Takes the latest intact control state from the archive that `config` names, if it is later
-    /// than the backup's. Returns the paths of the later copies that are damaged.
+    /// than the backup's, and the later keys. Returns the paths of the later copies that are damaged.
     pub async fn update_from_archive(
         &mut self,
         platform: &Platform,
@@ -163,14 +167,15 @@ impl Backup {
         let copies = list_copies(&objects).await?;
         let (latest, damaged_paths) = read_latest_copy(&objects, &copies).await?;
         if let Some(copy) = latest.filter(|copy| get_position(&copy.state) > get_position(&self.state)) {
-            self.replace_state(copy)?;
+            self.replace_state(copy);
         }
+        self.update_keys(&objects).await?;
         let reserved_number = &mut self.state.state_archive.reserved_number;
         *reserved_number = copies.last().map_or(0, |(number, _)| *number).max(*reserved_number);
         Ok(damaged_paths)
     }
 
-    fn replace_state(&mut self, ArchivedState { time, mut state, .. }: ArchivedState) -> Result<(), CommandError> {
+    fn replace_state(&mut self, ArchivedState { time, mut state, .. }: ArchivedState) {
         // The backup of a cluster that was rolled back has changes that the archive lacks.
         for _ in 0..RECOVERY_PASS_COUNT {
             for command in state.list_recovery_commands(&self.state) {
@@ -179,24 +184,25 @@ impl Backup {
             }
         }
         (self.time, self.state) = (time, state);
-        // The archive has no node's key. Each machine derives the same new one for a node that has
-        // joined or replaced its key since the backup.
+    }
+
+    /// Adds the members' keys that only the archive has. A member that then lacks a valid key gets a new one.
+    async fn update_keys(&mut self, objects: &EncryptedObjects) -> Result<(), BackupError> {
+        // Each machine must derive the same new keys.
         let secret = postcard::to_stdvec(&self.keys).expect("serialization to a Vec cannot fail");
         for member in self.state.nodes.clone().iter_members() {
-            let is_valid = |key| [&member.key].into_iter().chain(&member.next_key).any(|valid| valid.public_key == key);
-            let keys = match self.keys.remove(&member.id) {
-                Some(keys) if is_valid(keys.get_public_key()) => keys,
-                keys => NodeKeys {
-                    key_seed: sha256(&[
-                        b"cbb restored node key v1\0",
-                        &secret,
-                        member.key.public_key.to_string().as_bytes(),
-                    ]),
-                    other_key_seeds: keys
-                        .map_or_else(Vec::new, |keys| [keys.other_key_seeds, vec![keys.key_seed]].concat()),
-                },
+            let keys = self.keys.remove(&member.id);
+            let mut seeds = keys.map_or_else(Vec::new, |keys| [vec![keys.key_seed], keys.other_key_seeds].concat());
+            let known_keys = Vec::from_iter(seeds.iter().map(derive_public_key));
+            for key in member.iter_keys().filter(|key| !known_keys.contains(&key.public_key)) {
+                seeds.extend(read_key_seed(objects, &key.public_key, &self.authority).await?);
+            }
+            let valid_keys = cbb_consensus::get_contact(member).public_keys;
+            let key_seed = match seeds.iter().position(|seed| valid_keys.contains(&derive_public_key(seed))) {
+                Some(index) => seeds.remove(index),
+                None => sha256(&[b"cbb restored node key v1\0", &secret, member.key.public_key.to_string().as_bytes()]),
             };
-            self.insert_keys(member, keys)?;
+            self.insert_keys(member, NodeKeys { key_seed, other_key_seeds: seeds })?;
         }
         Ok(())
     }
@@ -230,9 +236,13 @@ impl Backup {
         Ok(Self { time, is_confirmed, unreachable_nodes, state, authority, keys })
     }
 
-    /// Writes the identity file of the node called `name`, unless the node still has its own.
-    /// Returns whether it wrote one.
-    pub fn restore_identity(&self, name: &str, config: &NodeConfig) -> Result<bool, BackupError> {
+    /// Writes the identity file of the stopped node called `name`. Returns `false` if the node keeps its own key.
+    pub async fn restore_identity(
+        &self,
+        platform: &Platform,
+        name: &str,
+        config: &NodeConfig,
+    ) -> Result<bool, BackupError> {
         let node = self.state.nodes.get_by_name(name).ok_or_else(|| {
             let names: Vec<&str> = self.state.nodes.iter_members().map(|node| node.name.as_str()).collect();
             CommandError::not_found("node", format!("{name:?}; the backup has {}", names.join(", ")))
@@ -252,20 +262,30 @@ impl Backup {
             },
         };
 
+        let mut has_own_key = false;
         if path.exists() {
             let existing = NodeIdentity::load(path).ok().filter(|existing| {
                 (existing.membership.fleet, existing.membership.node_id) == (self.state.fleet.id, node.id)
             });
             let existing = existing.ok_or_else(|| BackupError::ForeignIdentity(path.clone()))?;
-            if existing.get_signing_key().get_public_key() == node.key.public_key {
-                return Ok(false);
+            // Robots may have pinned any key of the backup or of the file.
+            let mut seeds = BTreeSet::from([identity.key_seed, existing.key_seed]);
+            seeds.extend(identity.other_key_seeds.iter().chain(&existing.other_key_seeds));
+            has_own_key = derive_public_key(&existing.key_seed) == node.key.public_key;
+            if has_own_key {
+                // The node fetches the restored state from its seeds, to which the backup may give new keys.
+                let membership = Membership { seeds: identity.membership.seeds, ..existing.membership };
+                identity = NodeIdentity { membership, ..existing };
             }
-            // The node changed its key after the backup, and robots may have pinned the newer one.
-            identity.other_key_seeds.extend(existing.other_key_seeds.into_iter().chain([existing.key_seed]));
+            seeds.remove(&identity.key_seed);
+            identity.other_key_seeds = Vec::from_iter(seeds);
+        }
+        if platform.network.connect(&config.listen_address.to_string()).await.is_ok() {
+            return Err(BackupError::OwnNodeRunning(name.to_owned()));
         }
         cbb_api::write_secret_file(path, &identity.to_json())
             .map_err(|cause| BackupError::Io { path: path.clone(), cause })?;
-        Ok(true)
+        Ok(!has_own_key)
     }
 
     /// Fails if a node of the backup accepts connections.

@@ -3,7 +3,7 @@
 //! The new key is saved, then announced so that peers accept both, then used, and only then made
 //! current. After a crash at any step the node has a key that its peers accept.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cbb_consensus::Control;
@@ -40,6 +40,9 @@ pub(super) fn start(node: &Arc<Node>) {
     });
     let (control, key) = (node.control.clone(), node.mesh.get_key().get_public_key());
     node.tasks.spawn(finish_rotation(control, key));
+    if !node.identity.get().other_key_seeds.is_empty() {
+        node.tasks.spawn(announce_lost_key(Arc::downgrade(node)));
+    }
 }
 
 /// Makes `target` replace `old_key`, unless it has done so already. Returns its key.
@@ -71,6 +74,25 @@ async fn rotate_own_key(
     let public_key = node.mesh.get_key().get_public_key();
     node.control.propose(Command::RotateNodeKey { node: node.id, public_key }).await?;
     Ok(public_key)
+}
+
+/// Announces the node's key again if a rollback has removed it from the control state.
+async fn announce_lost_key(node: Weak<Node>) {
+    while let Some(node) = node.upgrade() {
+        let public_key = node.mesh.get_key().get_public_key();
+        let is_known = || node.control.get_state().nodes.get_by_public_key(&public_key).is_some();
+        if is_known() {
+            return;
+        }
+        if node.control.confirm_version().await.is_ok() && !is_known() {
+            let announcement = Command::AnnounceNodeKey { node: node.id, public_key, time: node.get_wall_time() };
+            if let Err(error) = node.control.propose(announcement).await {
+                tracing::warn!(%error, "cannot announce the node's key again");
+            }
+        }
+        drop(node);
+        tokio::time::sleep(PROPAGATION_DELAY).await;
+    }
 }
 
 /// Makes `public_key`, with which the node started, its current key if it is only announced.

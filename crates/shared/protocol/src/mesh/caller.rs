@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::{
     CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RpcError, Shared, TrafficClass,
 };
-use crate::{FrameReader, FrameWriter};
+use crate::{FrameReader, FrameWriter, TlsIdentity};
 
 /// Unsent bytes above which new calls fail.
 const MAX_QUEUED_BYTES: usize = 48 << 20;
@@ -132,15 +132,28 @@ async fn run_link(shared: Arc<Shared>, node: NodeId, channel: Channel, link: Arc
     }
 }
 
+/// Returns the identity of the key that this node's own contact lists first, unless that is the current key.
+/// After a rollback of the control state, the peers accept only that one.
+fn find_fallback_identity(shared: &Shared) -> Option<TlsIdentity> {
+    let public_key = *shared.peers.read().get(&shared.node_id)?.public_keys.first()?;
+    shared.keys.find_other_identity(&public_key)
+}
+
 async fn exchange_frames(
     shared: &Shared,
     peer: &super::Peer,
     channel: Channel,
     link: &Link,
 ) -> io::Result<std::convert::Infallible> {
+    let link_id = (peer.id, channel);
     let connecting = async {
         let stream = shared.platform.network.connect(&peer.address).await?;
-        shared.keys.get_identity().connect(stream, PROTOCOL, &peer.public_keys).await
+        let was_unanswered = !shared.unanswered_links.lock().insert(link_id);
+        let fallback = was_unanswered.then(|| find_fallback_identity(shared)).flatten();
+        if fallback.is_some() {
+            shared.unanswered_links.lock().remove(&link_id);
+        }
+        fallback.unwrap_or_else(|| shared.keys.get_identity()).connect(stream, PROTOCOL, &peer.public_keys).await
     };
     let (input, output) = tokio::io::split(tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??);
     let sending = async {
@@ -161,6 +174,8 @@ async fn exchange_frames(
     };
     let receiving = async {
         let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
+        reader.peek_length().await?;
+        shared.unanswered_links.lock().remove(&link_id);
         loop {
             let frame = reader.read_frame().await?;
             let ResponseHeader { call_id, body } = frame.decode()?;

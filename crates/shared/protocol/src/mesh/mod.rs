@@ -5,7 +5,7 @@
 mod caller;
 mod listener;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -132,6 +132,8 @@ struct Shared {
     handlers: RwLock<BTreeMap<&'static str, Handler>>,
     robot_handler: RwLock<Option<RobotHandler>>,
     links: Mutex<BTreeMap<(NodeId, Channel), Arc<Link>>>,
+    /// The links whose latest connection used the current key, and has had no response.
+    unanswered_links: Mutex<BTreeSet<(NodeId, Channel)>>,
     tasks: TaskGroup,
     /// The runtime that started the mesh.
     runtime: Handle,
@@ -187,6 +189,7 @@ impl Mesh {
             handlers: RwLock::default(),
             robot_handler: RwLock::default(),
             links: Mutex::default(),
+            unanswered_links: Mutex::default(),
             tasks: TaskGroup::default(),
             runtime: Handle::current(),
         });

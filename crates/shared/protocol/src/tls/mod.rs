@@ -222,6 +222,13 @@ impl KeyRing {
         keys.identities[&format_server_name(&keys.current.get_public_key())].clone()
     }
 
+    /// Returns the identity of `public_key`, if it is one of the keys other than the current one.
+    pub fn find_other_identity(&self, public_key: &PublicKey) -> Option<TlsIdentity> {
+        let keys = self.0.read();
+        let identity = keys.identities.get(&format_server_name(public_key));
+        identity.filter(|_| keys.current.get_public_key() != *public_key).cloned()
+    }
+
     /// Creates the server side for `protocols`.
     pub fn create_acceptor(self: &Arc<Self>, protocols: &[&[u8]]) -> Acceptor {
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())

@@ -1,0 +1,114 @@
+//! Restores and rollbacks to a time before a change of the nodes' keys.
+
+use std::path::Path;
+
+use jiff::Timestamp;
+use serde_json::Value;
+
+use super::{destroy_node, enroll_robot, record_event, restore_cluster, start_nodes};
+use crate::harness::{TestCluster, list_field, wait_until};
+use crate::operations::list_nodes;
+use crate::operations::workload::query_site;
+use crate::robot_faults::copy_directory;
+use crate::robot_session::select_since;
+
+async fn rotate_node_keys(cluster: &TestCluster) {
+    for id in 1..=3 {
+        cluster.run(&format!("node rotate-key node-{id}")).await.assert_success();
+    }
+}
+
+async fn list_public_keys(cluster: &TestCluster) -> Vec<Value> {
+    list_nodes(cluster).await.iter().map(|node| node["public_key"].clone()).collect()
+}
+
+#[tokio::test]
+async fn surviving_disks_return_the_audit_entries_of_later_node_keys() {
+    let cluster = TestCluster::start().await;
+    cluster.run("backup --output backup").await.assert_success();
+    let start = Timestamp::now();
+    rotate_node_keys(&cluster).await;
+    // A process signs its audit chain with the key of its start.
+    cluster.nodes.stop().await.unwrap();
+    start_nodes(&cluster).await;
+    cluster.run(&format!("hold create claim {}", select_since(start))).await.assert_success();
+    cluster.nodes.stop().await.unwrap();
+    restore_cluster(&cluster).await;
+
+    wait_until("the entry is listed and committed", async || {
+        let output = cluster.run("audit --action hold.create --format json").await;
+        (serde_json::from_str::<Value>(&output.stdout).ok()?["entries"][0]["committed"] == true).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn robot_that_pins_only_later_node_keys_uploads_after_a_total_loss() {
+    let cluster = TestCluster::start_with(3, "[archive]\ndirectory = '../..'\n").await;
+    cluster.run("backup --output backup").await.assert_success();
+    for robot in ["cart", "forklift"] {
+        rotate_node_keys(&cluster).await;
+        enroll_robot(&cluster, robot).await;
+    }
+    let expected_keys = list_public_keys(&cluster).await;
+    cluster.run("archive run --all").await.assert_success();
+    wait_until("each node has archived its three keys", async || {
+        let entries = walkdir::WalkDir::new(cluster.get_path("")).into_iter().flatten();
+        let is_key = |path: &Path| path.parent().unwrap().ends_with("keys") && path.file_name().unwrap().len() == 64;
+        (entries.filter(|entry| is_key(entry.path())).count() == 9).then_some(())
+    })
+    .await;
+    for index in 0..3 {
+        destroy_node(&cluster, index).await;
+    }
+    restore_cluster(&cluster).await;
+
+    for robot in ["cart", "forklift"] {
+        record_event(&cluster, robot, "brake").await;
+    }
+    assert_eq!(list_field(&query_site(&cluster).await["events"], "robot"), ["cart", "forklift"]);
+    assert_eq!(list_public_keys(&cluster).await, expected_keys);
+}
+
+#[tokio::test]
+async fn nodes_register_their_keys_again_after_a_rollback() {
+    let cluster = TestCluster::start().await;
+    let directories = [0, 1, 2].map(|index| cluster.nodes.get_node_data_directory(index));
+    cluster.nodes.stop().await.unwrap();
+    directories.iter().for_each(|directory| copy_directory(directory, &directory.with_extension("old")));
+    start_nodes(&cluster).await;
+    rotate_node_keys(&cluster).await;
+    let expected_keys = list_public_keys(&cluster).await;
+    cluster.nodes.stop().await.unwrap();
+    for directory in directories {
+        std::fs::remove_dir_all(directory).unwrap();
+        std::fs::rename(directory.with_extension("old"), directory).unwrap();
+    }
+    start_nodes(&cluster).await;
+
+    wait_until("the keys are current", async || (list_public_keys(&cluster).await == expected_keys).then_some(()))
+        .await;
+    cluster.run("backup --output backup --as-node cluster/node-1/node.toml").await.assert_success();
+}
+
+#[tokio::test]
+async fn surviving_disks_return_the_certificate_authority_of_a_later_removal() {
+    let cluster = TestCluster::start_with(4, "").await;
+    cluster.run("backup --output backup").await.assert_success();
+    let remove_node = async |output: &str| {
+        for command_line in ["node drain node-4", "node remove node-4", &format!("discover --output {output}")] {
+            cluster.run(command_line).await.assert_success();
+        }
+        cbb_api::ClientConfig::load(&cluster.get_path(output)).unwrap().ca_certificate
+    };
+    let first_certificate = remove_node("first.toml").await;
+    cluster.nodes.stop().await.unwrap();
+    restore_cluster(&cluster).await;
+
+    // The file has no token, so a node that it trusts answers with this error.
+    let is_trusted =
+        async || cluster.run("status --config first.toml").await.stderr.contains("no credential").then_some(());
+    wait_until("the client trusts the restored nodes", is_trusted).await;
+    assert_ne!(remove_node("second.toml").await, first_certificate, "node-4 has received the recovered key");
+    wait_until("the client trusts the new authority", is_trusted).await;
+}
