@@ -214,8 +214,9 @@ impl Recorder {
     }
 
     #[pyo3(signature = (name, timeout = DEFAULT_TIMEOUT_SECONDS))]
-    fn open_input(&self, python: Python<'_>, name: String, timeout: f64) -> PyResult<()> {
-        self.execute_command(python, Command::OpenInput { name }, timeout).map(drop)
+    fn open_input(&self, python: Python<'_>, name: String, timeout: f64) -> PyResult<bool> {
+        let (recorder, timeout) = (self.get_recorder()?, convert_timeout(timeout)?);
+        python.detach(|| recorder.open_input(name, timeout)).map_err(convert_error)
     }
 
     #[pyo3(signature = (request_interval, timeout = DEFAULT_TIMEOUT_SECONDS))]

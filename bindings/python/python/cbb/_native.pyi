@@ -80,8 +80,11 @@ class Recorder:
     def report_dropped_events(self, event_count: int, age: float = 0.0) -> None:
         """Declare events as lost since `age` seconds ago. 0 with an age is an unknown number."""
 
-    def open_input(self, name: str, timeout: float = 30.0) -> None:
-        """Tell the agent that events are lost while this process, called `name`, is absent."""
+    def open_input(self, name: str, timeout: float = 30.0) -> bool:
+        """Tell the agent that events are lost while this process, called `name`, is absent.
+
+        Return whether `name` was open before, so that the span since its end is incomplete.
+        """
 
     def set_input_timeout(self, request_interval: float, timeout: float = 30.0) -> None:
         """Make the robot incomplete whenever this recorder is silent for `request_interval`."""

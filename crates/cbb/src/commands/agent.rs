@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use cbb_agent::messages::Command;
 use cbb_agent::{
-    DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder, SavedRanges, SocketServer, StreamMonitor, serve_stdio,
+    DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, InputTable, Recorder, SavedRanges, SocketServer, StreamMonitor,
+    serve_stdio,
 };
 use cbb_client::{ClientError, OfflineRobot, Robot};
 use cbb_platform::Platform;
@@ -178,8 +179,9 @@ pub async fn run(arguments: Arguments) -> CommandResult {
             stop.await;
             robot.prepare_shutdown(upload.drain_timeout).await
         };
-        let deadline = server.serve(&robot, &monitor, prepare_shutdown).await;
-        return upload.wait_for_shutdown(&robot, robot.finish_shutdown(deadline)).await;
+        let input_table = InputTable::open(&directory, &robot);
+        let deadline = server.serve(&robot, &monitor, input_table.clone(), prepare_shutdown).await;
+        return tokio::join!(upload.wait_for_shutdown(&robot, robot.finish_shutdown(deadline)), input_table.flush()).0;
     }
     // Closing stdin at the end of the session fails the producer's further writes, which would be lost.
     // SAFETY: Rust's runtime opens descriptor 0 if it is closed, and this command uses it nowhere else.
@@ -189,8 +191,11 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     let robot = open_robot()?;
     let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
     let robot = robot.start(saved_ranges.clone());
-    let is_saved = serve_stdio(&robot, &saved_ranges, input, tokio::io::stdout(), stop, upload.drain_timeout).await?;
-    Ok(upload.report_drain(&robot, is_saved))
+    let (input_table, output) = (InputTable::open(&directory, &robot), tokio::io::stdout());
+    let is_saved =
+        serve_stdio(&robot, &saved_ranges, input_table.clone(), input, output, stop, upload.drain_timeout).await;
+    input_table.flush().await;
+    Ok(upload.report_drain(&robot, is_saved?))
 }
 
 fn control_agent(control: Control) -> CommandResult {

@@ -1,13 +1,16 @@
 //! Connections that relay events, such as the ROS 2 node's. Those events continue without them.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use cbb_client::{LostInput, Robot};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
+use crate::input_file::InputFile;
+use crate::session::STOP_TIMEOUT;
 use crate::stream::InputStream;
 
 pub(crate) const MAX_INPUT_COUNT: usize = 1024;
@@ -21,29 +24,93 @@ struct InputStatus {
     failure: Option<LostInput>,
 }
 
-/// The inputs that have been opened, by name.
-#[derive(Clone, Default)]
-pub(crate) struct InputTable(Arc<Mutex<HashMap<String, InputStatus>>>);
+struct Inputs {
+    /// Those that this run has opened.
+    statuses: HashMap<String, InputStatus>,
+    /// The monotonic end times of those that only earlier runs have opened.
+    earlier_end_times: HashMap<String, u64>,
+}
+
+impl Inputs {
+    /// Returns the end time of each input, or `None` if it is open. At the limit, the oldest are omitted.
+    fn list_end_times(&self) -> HashMap<String, Option<u64>> {
+        let mut earlier = Vec::from_iter(self.earlier_end_times.iter().map(|(name, &time)| (name.clone(), Some(time))));
+        earlier.sort_by_key(|&(_, end_time)| std::cmp::Reverse(end_time));
+        earlier.truncate(MAX_INPUT_COUNT);
+        self.statuses.iter().map(|(name, status)| (name.clone(), status.end_time)).chain(earlier).collect()
+    }
+}
+
+/// The inputs that a robot's agents have opened, by name.
+#[derive(Clone)]
+pub struct InputTable {
+    inputs: Arc<Mutex<Inputs>>,
+    /// Each message has the file written. Its sender is dropped after that.
+    write_requests: mpsc::Sender<oneshot::Sender<()>>,
+}
 
 /// An input with a connection. Dropping it without [`OpenInput::close`] is a failure.
 pub(crate) struct OpenInput {
     name: String,
     robot: Robot,
-    inputs: InputTable,
+    table: InputTable,
     /// The monotonic time of the last request, which is the last evidence that the relay was running.
     pub request_time: u64,
+    /// Whether it had ended before, so that opening it declared a loss.
+    pub is_reopened: bool,
     is_closed: bool,
 }
 
 impl InputTable {
+    /// Continues the table in `robot_directory`, which `robot` has locked. No request waits for its writes.
+    pub fn open(robot_directory: &Path, robot: &Robot) -> Self {
+        let (file, (write_requests, requests)) = (InputFile::new(robot_directory), mpsc::channel());
+        let earlier_end_times = file.read_end_times(robot.get_monotonic_time());
+        let inputs = Arc::new(Mutex::new(Inputs { statuses: HashMap::new(), earlier_end_times }));
+        let table = Self { inputs: inputs.clone(), write_requests };
+        std::thread::spawn(move || {
+            for _request in &requests {
+                let _further_requests = Vec::from_iter(requests.try_iter());
+                let end_times = inputs.lock().list_end_times();
+                file.write_end_times(end_times);
+            }
+        });
+        table
+    }
+
+    /// Returns a future that completes once the file has the present table.
+    fn start_write(&self) -> oneshot::Receiver<()> {
+        let (request, completion) = oneshot::channel();
+        // A panic of the writer has been printed.
+        let _ = self.write_requests.send(request);
+        completion
+    }
+
+    /// Waits at most [`STOP_TIMEOUT`] until the next run can read this run's inputs.
+    pub async fn flush(&self) {
+        if !self.inputs.lock().statuses.is_empty() {
+            let _ = tokio::time::timeout(STOP_TIMEOUT, self.start_write()).await;
+        }
+    }
+
     pub(crate) fn open_input(&self, name: String, robot: &Robot, request_time: u64) -> OpenInput {
-        let mut inputs = self.0.lock();
-        let status = inputs.entry(name.clone()).or_default();
-        if let Some(end_time) = status.end_time.take() {
+        let mut inputs = self.inputs.lock();
+        let earlier_end_time = inputs.earlier_end_times.remove(&name);
+        let status = inputs.statuses.entry(name.clone()).or_default();
+        let end_time = status.end_time.take().or(earlier_end_time);
+        if let Some(end_time) = end_time {
             robot.report_loss_since(end_time);
         }
         (status.connection_count, status.failure) = (status.connection_count + 1, None);
-        OpenInput { name, robot: robot.clone(), inputs: self.clone(), request_time, is_closed: false }
+        self.start_write();
+        OpenInput {
+            name,
+            robot: robot.clone(),
+            table: self.clone(),
+            request_time,
+            is_reopened: end_time.is_some(),
+            is_closed: false,
+        }
     }
 }
 
@@ -55,7 +122,7 @@ impl OpenInput {
 
 impl Drop for OpenInput {
     fn drop(&mut self) {
-        let mut inputs = self.inputs.0.lock();
+        let inputs = &mut self.table.inputs.lock().statuses;
         if !self.is_closed {
             self.robot.report_loss_since(self.request_time);
         }
@@ -73,6 +140,7 @@ impl Drop for OpenInput {
         if !self.is_closed {
             status.failure = Some(self.robot.report_lost_input());
         }
+        self.table.start_write();
     }
 }
 

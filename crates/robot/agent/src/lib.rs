@@ -10,6 +10,7 @@
 mod client;
 mod error;
 mod inherited_input;
+mod input_file;
 mod inputs;
 mod json;
 mod lines;
@@ -28,6 +29,7 @@ mod stream;
 pub mod vda5050;
 
 pub use error::AgentError;
+pub use inputs::InputTable;
 pub use recorder::{DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder};
 pub use socket::SocketServer;
 pub use stdio::{SavedRanges, serve_stdio};

@@ -134,6 +134,9 @@ pub(crate) enum Response {
     },
     Status {
         status: Box<RobotStatus>,
+        /// The input of [`Command::OpenInput`] had ended, so the span since then is incomplete.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        reopened: bool,
     },
     Saved {
         saved: [u64; 2],

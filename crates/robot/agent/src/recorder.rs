@@ -128,9 +128,20 @@ impl Recorder {
                 Ok(result.map_err(|_| AgentError::Timeout(timeout))??)
             }),
             Backend::Agent(client) => match client.send_command(&command, timeout)? {
-                Response::Status { status } => Ok(*status),
+                Response::Status { status, .. } => Ok(*status),
                 response => Err(convert_to_error(response)),
             },
+        }
+    }
+
+    /// Executes [`Command::OpenInput`], and returns whether an earlier connection had ended the input `name`.
+    pub fn open_input(&self, name: String, timeout: Duration) -> Result<bool, AgentError> {
+        let Backend::Agent(client) = &self.backend else {
+            return Ok(false);
+        };
+        match client.send_command(&Command::OpenInput { name }, timeout)? {
+            Response::Status { reopened, .. } => Ok(reopened),
+            response => Err(convert_to_error(response)),
         }
     }
 

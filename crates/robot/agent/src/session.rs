@@ -152,12 +152,14 @@ impl RequestExecutor {
         }
         if request.has_command && request.event_type.is_none() {
             let mut command = serde_json::from_slice(line.bytes)?;
+            let mut reopened = false;
             match &mut command {
                 Command::OpenInput { name } if !self.open_inputs.contains_key(name) => {
                     if self.open_inputs.len() >= MAX_INPUT_COUNT {
                         return Err(RequestError::TooManyInputs);
                     }
                     let input = self.inputs.open_input(name.clone(), &self.robot, arrival.earliest);
+                    reopened = input.is_reopened;
                     self.open_inputs.insert(name.clone(), input);
                 }
                 Command::SetInputTimeout { timeout_ms } => {
@@ -175,7 +177,7 @@ impl RequestExecutor {
                 Command::Flush {} => self.backlog_time = None,
                 _ => {}
             }
-            return Ok(Response::Status { status: execute_command(&self.robot, command).await?.into() });
+            return Ok(Response::Status { status: execute_command(&self.robot, command).await?.into(), reopened });
         }
         let event_time = Duration::from_nanos(arrival.earliest).saturating_sub(request.age);
         self.backlog_time = request.queued.then_some(event_time.as_nanos() as u64);

@@ -51,8 +51,14 @@ impl SocketServer {
 
     /// Serves connections until `stop` completes, then records what they have sent and closes them.
     /// `monitor` is the input queue of `robot`. Returns the output of `stop`.
-    pub async fn serve<T>(mut self, robot: &Robot, monitor: &StreamMonitor, stop: impl Future<Output = T>) -> T {
-        let (mut connections, peers, inputs) = (JoinSet::new(), Peers::default(), InputTable::default());
+    pub async fn serve<T>(
+        mut self,
+        robot: &Robot,
+        monitor: &StreamMonitor,
+        inputs: InputTable,
+        stop: impl Future<Output = T>,
+    ) -> T {
+        let (mut connections, peers) = (JoinSet::new(), Peers::default());
         let (stop_connections, is_stopped) = watch::channel(());
         let add_connection = |stream: UnixStream, empty_time, connections: &mut JoinSet<_>| -> io::Result<()> {
             if connections.len() >= MAX_CONNECTION_COUNT {

@@ -11,6 +11,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, watch};
 
 use crate::AgentError;
+use crate::inputs::InputTable;
 use crate::messages::{Response, append_line};
 use crate::session::{STOP_TIMEOUT, Session};
 use crate::stream::InputStream;
@@ -60,6 +61,7 @@ impl Observer for SavedRanges {
 pub async fn serve_stdio(
     robot: &Robot,
     saved_ranges: &SavedRanges,
+    input_table: InputTable,
     input: Arc<InputStream>,
     mut output: impl AsyncWrite + Unpin,
     stop: impl Future<Output = ()>,
@@ -69,7 +71,7 @@ pub async fn serve_stdio(
     let mut stream_result = Err(io::Error::other(format!("requests were unanswered after timeout={STOP_TIMEOUT:?}")));
     // The chain is closed even if a stream fails: the recorded events must not be lost with it.
     let serve = async {
-        stream_result = serve_requests(robot, saved_ranges, input, &mut output, &should_stop).await;
+        stream_result = serve_requests(robot, saved_ranges, input_table, input, &mut output, &should_stop).await;
         is_served.send_replace(true);
         std::future::pending().await
     };
@@ -108,11 +110,12 @@ pub async fn serve_stdio(
 async fn serve_requests(
     robot: &Robot,
     saved_ranges: &SavedRanges,
+    input_table: InputTable,
     input: Arc<InputStream>,
     output: &mut (impl AsyncWrite + Unpin),
     should_stop: &Notify,
 ) -> io::Result<()> {
-    let mut session = Session::new(robot.clone(), input.clone(), None, Default::default());
+    let mut session = Session::new(robot.clone(), input.clone(), None, input_table);
     let (mut lines, mut poll_task, mut stop_time) = (Vec::new(), None, None);
     // After a stop, the requests that had arrived by then are still executed.
     while stop_time.is_none_or(|time| input.has_unread_input_before(time)) {

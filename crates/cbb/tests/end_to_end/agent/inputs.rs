@@ -374,6 +374,37 @@ async fn stays_covered_when_a_replaced_connection_of_an_input_breaks() {
 }
 
 #[tokio::test]
+async fn names_the_span_until_an_input_of_an_earlier_run_is_open_again() {
+    let cluster = start_cluster_with_cart().await;
+    let get_covered_time = async || {
+        wait_for_reasons(&cluster, &[]).await;
+        let time = Timestamp::now();
+        wait_for_reasons(&cluster, &[]).await;
+        time
+    };
+    let mut agent = start_socket_agent(&cluster).await;
+    let recorder = open_input(&cluster);
+    let open_time = get_covered_time().await;
+    // The span of a loss starts at the preceding entry.
+    get_covered_time().await;
+    recorder.execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
+    drop(recorder);
+    let mut closed_times = vec![get_covered_time().await];
+    for _ in 0..2 {
+        stop_socket_agent(agent).await;
+        agent = start_socket_agent(&cluster).await;
+        closed_times.push(get_covered_time().await);
+    }
+    open_input(&cluster).execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
+    wait_for_reasons(&cluster, &[]).await;
+    stop_socket_agent(agent).await;
+    assert_eq!(list_reasons_at(&cluster, open_time, "").await, BTreeSet::new());
+    for time in closed_times {
+        assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
+    }
+}
+
+#[tokio::test]
 async fn reopens_an_idle_input_when_the_agent_restarts() {
     let workspace = crate::harness::Workspace::new();
     let listener = tokio::net::UnixListener::bind(workspace.get_path("agent.sock")).unwrap();

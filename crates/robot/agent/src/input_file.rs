@@ -1,0 +1,70 @@
+//! Carries the inputs across a restart of the agent, so that the span until one is open again is declared.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use cbb_platform::{Clock, Platform, SystemClock};
+use serde::{Deserialize, Serialize};
+
+const FILE_NAME: &str = "inputs.json";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Contents {
+    clock_id: Option<String>,
+    /// The monotonic time at which each input ended, or `None` if it is open.
+    end_times: HashMap<String, Option<u64>>,
+}
+
+pub(crate) struct InputFile {
+    path: PathBuf,
+    clock_id: Option<String>,
+}
+
+impl InputFile {
+    pub(crate) fn new(robot_directory: &Path) -> Self {
+        Self { path: robot_directory.join(FILE_NAME), clock_id: SystemClock.read_monotonic_clock_id() }
+    }
+
+    /// Returns the monotonic time from which each input is missing, for an agent that starts at `start_time`.
+    pub(crate) fn read_end_times(&self, start_time: u64) -> HashMap<String, u64> {
+        let contents = std::fs::read(&self.path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        let Contents { clock_id, end_times } = contents.unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::error!(path = ?self.path, %error, "cannot read the inputs of the previous run");
+            }
+            Contents::default()
+        });
+        let has_same_clock = clock_id.is_some() && clock_id == self.clock_id;
+        // An input that is still open ended in a crash, whose span is an unclean restart.
+        // After a reboot, events can have happened since the clock's start, and none while the machine was off.
+        let convert_time = |end_time: Option<u64>| if has_same_clock { end_time.unwrap_or(start_time) } else { 0 };
+        end_times.into_iter().map(|(name, end_time)| (name, convert_time(end_time))).collect()
+    }
+
+    pub(crate) fn write_end_times(&self, end_times: HashMap<String, Option<u64>>) {
+        let contents = Contents { clock_id: self.clock_id.clone(), end_times };
+        let bytes = serde_json::to_vec(&contents).expect("all keys are strings");
+        if let Err(error) = Platform::system().file_system.replace_file(&self.path, &bytes) {
+            tracing::warn!(path = ?self.path, %error, "cannot save the inputs for the next run");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dates_the_end_of_an_input_across_a_crash_and_a_reboot() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_file =
+            |clock_id: &str| InputFile { clock_id: Some(clock_id.into()), ..InputFile::new(directory.path()) };
+        assert!(open_file("first").read_end_times(90).is_empty());
+        open_file("first").write_end_times([("closed".into(), Some(40)), ("open".into(), None)].into());
+        for (clock_id, expected) in [("first", [40, 90]), ("second", [0, 0])] {
+            let end_times = open_file(clock_id).read_end_times(90);
+            assert_eq!([end_times["closed"], end_times["open"]], expected, "clock_id={clock_id}");
+        }
+    }
+}
