@@ -505,6 +505,48 @@ def test_offset_of_a_publishers_clock_is_no_delay(
     assert delayed_indexes == expected
 
 
+@pytest.mark.parametrize(
+    ("transit", "queue_delay", "is_declared"),
+    [(0.45, 0, False), (0.01, 3, False), (0.45, 0.3, True), (0.7, 0, True)],
+)
+def test_publishers_clock_dates_a_message_only_in_a_declared_span(
+    transit: float, queue_delay: float, is_declared: bool
+) -> None:
+    report_loss = mock.Mock()
+    info = {
+        "publication_sequence_number": 1,
+        "received_timestamp": 1e12,
+        "source_timestamp": 1e12 - transit * 1e9,
+    }
+    with mock.patch("cbb.ros2.continuity.time", monotonic=lambda: 100 + queue_delay):
+        timing = ContinuityChecker(report_loss, 0).check_message(b"publisher", info, 100, False)
+    assert report_loss.called == is_declared
+    assert timing.event_time == pytest.approx(100 - transit * is_declared)
+
+
+def test_latched_message_is_repeated_only_in_an_incomplete_span(fleet: Fleet, node: Any) -> None:
+    def is_event_covered(index: int) -> bool:
+        event = wait_until("it is saved", lambda: fleet.list_events()[index:])[0]
+        return not query_instant(fleet, node, event["earliest"]).incomplete
+
+    publisher = fleet.start_process(sys.executable, "-c", LATCHING_NODE, "/repeated", "stop")
+    received: list[String] = []
+    node.create_subscription(String, "/repeated", lambda it: received.append(it), LATCHED)
+    spin_until(node, "it is published", lambda: received)
+    recorder = start_recorder(fleet, "/repeated")
+    assert is_event_covered(0)
+    stop_process(recorder)
+    # The pause separates the repetition from the span of the restart.
+    with pause_process(publisher):
+        instant = datetime.now(UTC)
+        fleet.start_process(*recorder.args)
+        wait_until("it is declared", lambda: query_instant(fleet, node, instant).incomplete)
+        list_texts_in_force(fleet, node)
+    assert not is_event_covered(1)
+    wait_for_texts_in_force(fleet, node, ["stop"])
+    wait_until("it is confirmed", lambda: list_unconfirmed_topics(fleet, node) == [])
+
+
 def test_stall_is_declared_while_it_lasts_also_after_a_restart_of_the_agent(
     fleet: Fleet, node: Any
 ) -> None:
@@ -727,3 +769,20 @@ def test_known_issue_paused_recorder_blocks_keep_all_publisher(fleet: Fleet, nod
     with pause_process(recorder):
         for _ in range(6000):
             publisher.publish(String())
+
+
+@pytest.mark.xfail(reason="a lost message looks the same", raises=AssertionError, strict=True)
+def test_known_issue_rare_best_effort_message_uncovers_earlier_time(
+    fleet: Fleet, node: Any
+) -> None:
+    publisher = node.create_publisher(String, "/bumper", BEST_EFFORT)
+    publisher.publish(String(data="released"))
+    start_recorder(fleet, "/bumper")
+    wait_until("it is subscribed", publisher.get_subscription_count)
+    instant = datetime.now(UTC)
+    wait_until("the start is declared", lambda: query_instant(fleet, node, instant).incomplete)
+    list_texts_in_force(fleet, node)
+    instant = datetime.now(UTC)
+    query_instant(fleet, node, instant)
+    wait_until("it is recorded", lambda: publisher.publish(String()) or fleet.list_events())
+    assert not query_instant(fleet, node, instant).incomplete

@@ -4,7 +4,7 @@ import dataclasses
 import math
 import time
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 from cbb.ros2.publishers import Offer, get_offer
 
@@ -25,6 +25,16 @@ MAX_PUBLISHER_COUNT = 4096
 
 LossHandler = Callable[[int, float, str], None]
 """Takes a message count, or 0 if it is unknown, the monotonic start of the span, and the cause."""
+
+
+class MessageTiming(NamedTuple):
+    """When a message was published, on the monotonic clock."""
+
+    event_time: float
+    earliest_time: float
+    """By the publisher's wall clock. It can be too early, so it only starts incomplete spans."""
+    is_history: bool
+    """It is latched, and older than the node. Both times are then those of its arrival."""
 
 
 @dataclasses.dataclass
@@ -97,7 +107,7 @@ class ContinuityChecker:
 
     def check_message(
         self, publisher_id: bytes, info: Mapping[str, Any], arrival_time: float, is_latched: bool
-    ) -> float:
+    ) -> MessageTiming:
         """Declare the messages that are missing before this one, and return when it was published.
 
         `arrival_time` is when the middleware received it. `publisher_id` is empty if it is unknown.
@@ -111,7 +121,10 @@ class ContinuityChecker:
         is_history = is_latched and is_first and arrival_time - transit < self._start_time
         delay = 0.0 if is_history else publisher.clock.compute_delay(transit, arrival_time)
         message_time = min(arrival_time, max(arrival_time - delay, publisher.complete_until))
-        if delay > MAX_TRANSIT_SECONDS:
+        # The recorder applies its tolerance only to the wait since the arrival.
+        total_delay = delay + max(0.0, time.monotonic() - arrival_time)
+        is_delayed = delay > OFFSET_JITTER_SECONDS and total_delay > MAX_TRANSIT_SECONDS
+        if is_delayed:
             # A step of the publisher's clock looks the same, so the time is uncertain.
             self._report_loss(0, message_time, f"a message was delayed by delay_s={delay:.1f}")
         if is_first and publisher_id and number != 1 and not is_history:
@@ -121,7 +134,8 @@ class ContinuityChecker:
             self._report_loss(lost_count, publisher.complete_until, "messages were lost")
         publisher.is_start_checked, publisher.last_number = True, number or 0
         publisher.complete_until = message_time
-        return message_time
+        # An unknown offset of the publisher's clock would date the event before it happened.
+        return MessageTiming(message_time if is_delayed else arrival_time, message_time, is_history)
 
     def _declare_earlier_messages(
         self, publisher_id: bytes, number: int | None, message_time: float

@@ -55,10 +55,16 @@ class TopicRecorder:
         self.topics = sorted({node.resolve_topic_name(t) for t in topics} | self._pose_topics)
         self._readers: dict[str, TopicReader] = {}
         self._start_time = self._discovery_time = time.monotonic()
+        self._is_restart = False
         self._retained_entries = RetainedEntries(recorder, self._log_error)
         self._timer = node.create_timer(
             DISCOVERY_INTERVAL_SECONDS, self._discover_publishers, clock=create_steady_clock()
         )
+
+    def open_inputs(self) -> None:
+        """Make each topic an input of the agent. Call it before the executor runs."""
+        for topic in self.topics:
+            self._is_restart |= self._recorder.open_input(topic)
 
     def close(self) -> None:
         """Record the messages that are still queued, and unsubscribe."""
@@ -127,6 +133,7 @@ class TopicRecorder:
                     has_pose=topic in self._pose_topics,
                     start_time=self._start_time,
                     handle_messages=self._record_messages,
+                    is_restart=self._is_restart,
                 )
             except (AttributeError, ImportError, LookupError, OSError) as error:
                 self._log_error(f"cannot record topic={topic}: {error}")
@@ -177,8 +184,7 @@ def main() -> int:
     executor.add_node(node)
     with recorder:
         topic_recorder = TopicRecorder(node, recorder, arguments.topics, arguments.pose_topic)
-        for topic in topic_recorder.topics:
-            recorder.open_input(topic)
+        topic_recorder.open_inputs()
         recorder.set_input_timeout(INPUT_TIMEOUT_SECONDS)
         topic_recorder.check_recorder()
         node.create_timer(

@@ -51,6 +51,8 @@ class Message:
     payload: bytes
     publisher_id: bytes
     is_latched: bool
+    precedes_restart: bool
+    """It is older than `time`, and the node's previous run can have recorded it."""
 
 
 @dataclasses.dataclass
@@ -79,8 +81,9 @@ class TopicReader:
         has_pose: bool,
         start_time: float,
         handle_messages: Callable[[], None],
+        is_restart: bool = False,
     ) -> None:
-        self.type_name = type_name
+        self.type_name, self._is_restart = type_name, is_restart
         self._node, self._recorder, self._topic, self._has_pose = node, recorder, topic, has_pose
         self._retained_entries, self._handle_messages = retained_entries, handle_messages
         self._message_class = load_message_class(type_name)
@@ -191,10 +194,12 @@ class TopicReader:
         queue_delay_ns = time.time_ns() - (sample.info.get("received_timestamp") or time.time_ns())
         # The lower bound makes a step of the wall clock harmless.
         arrival_time = max(time.monotonic() - max(0, queue_delay_ns) / 1e9, self._empty_queue_time)
-        self._last_message_time = self._continuity.check_message(
-            publisher_id, sample.info, arrival_time, is_latched
+        timing = self._continuity.check_message(publisher_id, sample.info, arrival_time, is_latched)
+        self._last_message_time = timing.earliest_time
+        precedes_restart = timing.is_history and self._is_restart
+        return Message(
+            timing.event_time, sample.payload, publisher_id, is_latched, precedes_restart
         )
-        return Message(self._last_message_time, sample.payload, publisher_id, is_latched)
 
     def _is_copy(self, sample: _Sample, own_offer: Offer | None, is_latched: bool) -> bool:
         """A publisher delivers to the subscription for its own offer, and to each weaker one."""
@@ -245,6 +250,9 @@ class TopicReader:
 
         def record_entry(age: float | None) -> Receipt | None:
             if age is None:
+                if message.precedes_restart:
+                    # The entry ends an incomplete span, as each late or repeated one does.
+                    self._recorder.report_dropped_events(0, time.monotonic() - message.time + 0.001)
                 return self._record_event(message, **fields)
             # It restores the value in force. Its pose may be outdated by now.
             return self._recorder.record(
