@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cbb_causality::EventRegion;
+use cbb_format::json::{decode_json_text, replace_non_finite_numbers};
 use cbb_format::system::is_system_type;
 use cbb_format::{NameHash, Pose, Summary, SummaryFlags};
 use memchr::memmem;
@@ -13,8 +14,6 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::QueryError;
-
-const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// The conditions of a search. An event must meet all that are set.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,9 +75,21 @@ impl EventFilter {
         if !self.fields.iter().flat_map(|field| &field.path).all(is_present) && !payload.contains(&b'\\') {
             return false;
         }
-        // A `Value` cannot hold all valid JSON: any number, unpaired surrogates and any depth.
-        serde_json::from_slice::<&RawValue>(payload.strip_prefix(BYTE_ORDER_MARK).unwrap_or(payload))
-            .is_ok_and(|document| self.fields.iter().all(|field| field.is_met_by(document)))
+        let text = decode_json_text(payload);
+        let check_fields = |json: &str| {
+            // A `Value` cannot hold all valid JSON: any number, unpaired surrogates and any depth.
+            let document = serde_json::from_str::<&RawValue>(json).ok()?;
+            let get_original = |field: &str| &text[field.as_ptr().addr() - json.as_ptr().addr()..][..field.len()];
+            Some(
+                self.fields
+                    .iter()
+                    .all(|it| it.find_field(document).is_some_and(|field| it.is_met_by(get_original(field)))),
+            )
+        };
+        // Placeholders of equal length keep each field at its offset in `text`.
+        let format_placeholder = |word: &str| format!("[{}]", " ".repeat(word.len() - 2));
+        check_fields(&text).or_else(|| check_fields(&replace_non_finite_numbers(&text, format_placeholder)))
+            == Some(true)
     }
 }
 
@@ -139,17 +150,17 @@ impl std::str::FromStr for FieldCondition {
 }
 
 impl FieldCondition {
-    fn is_met_by(&self, document: &RawValue) -> bool {
-        let field = self.path.iter().try_fold(document.get(), |text, key| {
+    fn find_field<'a>(&self, document: &'a RawValue) -> Option<&'a str> {
+        self.path.iter().try_fold(document.get(), |text, key| {
             let child = match text.starts_with('[') {
                 true => *serde_json::from_str::<Vec<&RawValue>>(text).ok()?.get(key.parse::<usize>().ok()?)?,
                 false => *serde_json::from_str::<BTreeMap<Bytes, &RawValue>>(text).ok()?.get(key.as_bytes())?,
             };
             Some(child.get())
-        });
-        let Some(field) = field else {
-            return false;
-        };
+        })
+    }
+
+    fn is_met_by(&self, field: &str) -> bool {
         let ordering = self.compare_to_operand(field);
         match self.operator {
             Operator::Exists => true,
@@ -170,7 +181,10 @@ impl FieldCondition {
         if let Some(text) = decode_string(field) {
             return Some(text[..].cmp(self.operand.as_bytes()));
         }
-        if field.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
+        if field == "NaN" {
+            return (self.operand == field).then_some(Ordering::Equal);
+        }
+        if field.starts_with(|first| matches!(first, '-' | 'I' | '0'..='9')) {
             return compare_numbers(field, &self.operand);
         }
         let [field, operand] = [field, &self.operand].map(|text| serde_json::from_str::<Value>(text).ok());
@@ -242,6 +256,21 @@ mod tests {
         assert!(matches_field("range>1e300", r#"{"range": 1e999}"#));
         assert!(matches_field("label~cut", r#"{"label": "cut \ud83d"}"#));
         assert!(!matches_field("state=blocked", r#"{"state": "blocked", "other": }"#));
+    }
+
+    #[test]
+    fn reads_the_invalid_json_that_the_connectors_accept() {
+        let payload = r#" {"état": "NaN", "ranges": [Infinity, -Infinity, NaN], "state": "collision"}"#;
+        for condition in
+            ["state=collision", "état=NaN", "ranges.0>1e300", "ranges.0=Infinity", "ranges.1<0", "ranges.2=NaN"]
+        {
+            assert!(matches_field(condition, payload), "{condition}");
+        }
+        for condition in ["state=free", "ranges.0<5", "ranges.1>0", "ranges.2>0", "ranges.2<=0", "ranges.2.0"] {
+            assert!(!matches_field(condition, payload), "{condition}");
+        }
+        let filter = EventFilter { fields: vec!["state=1".parse().unwrap()], ..EventFilter::default() };
+        assert!(filter.matches_payload(b"{\"name\": \"M\xfcller\", \"state\": 1}\0"));
     }
 
     #[test]

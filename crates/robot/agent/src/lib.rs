@@ -12,7 +12,6 @@ mod error;
 mod inherited_input;
 mod input_file;
 mod inputs;
-mod json;
 mod lines;
 pub mod messages;
 mod peer;

@@ -7,12 +7,12 @@ use std::time::Duration;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use cbb_client::Omissions;
+use cbb_format::json::quote_non_finite_numbers;
 use cbb_format::{Citation, Name, Pose};
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use crate::json::quote_non_finite_numbers;
 use crate::messages::PoseRequest;
 
 /// The valid fields of one line.

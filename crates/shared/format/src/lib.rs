@@ -6,6 +6,7 @@ mod entry;
 mod error;
 mod finding;
 mod id;
+pub mod json;
 pub mod limits;
 pub mod loss;
 mod original_times;

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use cbb_format::json::{decode_json_text, quote_non_finite_numbers};
 use serde_json::Value;
 use serde_json::value::RawValue;
-
-use crate::json::quote_non_finite_numbers;
 
 /// Each level parses its text again, so this bounds the time for one message.
 const MAX_RECOVERY_DEPTH: usize = 6;
@@ -13,8 +12,7 @@ const MAX_RECOVERY_DEPTH: usize = 6;
 /// Parses a JSON object. A value that [`Value`] cannot hold, such as `1e+9999` or a string with
 /// a lone surrogate, becomes the string of its source text.
 pub(super) fn parse_document(payload: &[u8]) -> serde_json::Result<Value> {
-    let text = String::from_utf8_lossy(payload);
-    let text = text.trim_start_matches('\u{feff}').trim_end_matches('\0');
+    let text = &*decode_json_text(payload);
     serde_json::from_str(text).map(Value::Object).or_else(|_| parse_object(&quote_non_finite_numbers(text), 0))
 }
 

@@ -2,9 +2,21 @@
 
 use std::borrow::Cow;
 
+/// Returns the text of a JSON `payload`, without a byte order mark or a C string's terminator.
+pub fn decode_json_text(payload: &[u8]) -> Cow<'_, str> {
+    let payload = payload.strip_prefix("\u{feff}".as_bytes()).unwrap_or(payload);
+    let payload = &payload[..payload.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)];
+    str::from_utf8(payload).map_or_else(|_| String::from_utf8_lossy(payload), Cow::from)
+}
+
 /// Replaces `NaN` and `Infinity`, which Python writes and JSON lacks, by strings. Only the fields
 /// that hold them are then invalid.
-pub(crate) fn quote_non_finite_numbers(text: &str) -> Cow<'_, str> {
+pub fn quote_non_finite_numbers(text: &str) -> Cow<'_, str> {
+    replace_non_finite_numbers(text, |word| format!("\"{word}\""))
+}
+
+/// Replaces each `NaN`, `Infinity` and `-Infinity` outside the strings of `text` by the result of `format_word`.
+pub fn replace_non_finite_numbers(text: &str, format_word: impl Fn(&str) -> String) -> Cow<'_, str> {
     let (mut output, mut copied_bytes) = (String::new(), 0);
     let (mut is_in_string, mut is_escaped) = (false, false);
     for (index, byte) in text.bytes().enumerate() {
@@ -17,7 +29,7 @@ pub(crate) fn quote_non_finite_numbers(text: &str) -> Cow<'_, str> {
                 .iter()
                 .find(|word| text.as_bytes()[index..].starts_with(word.as_bytes()))
         {
-            output.extend([&text[copied_bytes..index], "\"", word, "\""]);
+            output.extend([&text[copied_bytes..index], &format_word(word)]);
             copied_bytes = index + word.len();
         }
     }
