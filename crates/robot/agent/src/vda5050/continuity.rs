@@ -8,11 +8,13 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::EventSink;
 use super::topic_clock::TopicClock;
+use super::{EventSink, MqttMessage};
 
 /// The standard requires a state at least every 30 s.
 const STATE_TIMEOUT: Duration = Duration::from_secs(35);
+/// A vehicle that shuts down can still send a state for this long after its `OFFLINE`.
+const SHUTDOWN_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct LastHeader<Time> {
@@ -36,6 +38,9 @@ pub(super) struct Continuity<Time = Instant> {
     /// It did so during the present subscription, so the bridge has missed no later `ONLINE`.
     #[serde(skip)]
     is_offline_confirmed: bool,
+    /// When that announcement arrived, unless it was a retained message.
+    #[serde(skip)]
+    offline_time: Option<Instant>,
     /// The broker has published the vehicle's last will, and no state has arrived since.
     is_connection_broken: bool,
     /// By topic name, because a vehicle can stamp each topic at another stage.
@@ -50,6 +55,7 @@ impl Default for Continuity {
             state_expected_since: None,
             is_offline: false,
             is_offline_confirmed: false,
+            offline_time: None,
             is_connection_broken: false,
             clocks: BTreeMap::new(),
         }
@@ -67,6 +73,7 @@ impl<Time: Copy> Continuity<Time> {
             state_expected_since: self.state_expected_since.map(&convert),
             is_offline: self.is_offline,
             is_offline_confirmed: false,
+            offline_time: None,
             is_connection_broken: self.is_connection_broken,
             clocks: BTreeMap::new(),
         }
@@ -104,7 +111,9 @@ impl Continuity {
 
     pub fn handle_state(&mut self, time: Instant, sink: &mut dyn EventSink) {
         self.end_silence(time, sink);
-        (self.state_expected_since, self.is_offline, self.is_offline_confirmed) = (Some(time), false, false);
+        self.is_offline &= self.offline_time.is_some_and(|offline_time| time <= offline_time + SHUTDOWN_DURATION);
+        self.is_offline_confirmed &= self.is_offline;
+        self.expect_state(time);
     }
 
     /// Declares the span of a message that took longer to arrive than earlier ones of the topic `name`. A step of the
@@ -120,7 +129,8 @@ impl Continuity {
         self.is_offline_confirmed = false;
     }
 
-    pub fn handle_connection(&mut self, connection_state: &Value, time: Instant, sink: &mut dyn EventSink) {
+    pub fn handle_connection(&mut self, connection_state: &Value, message: &MqttMessage<'_>, sink: &mut dyn EventSink) {
+        let time = message.received_at;
         match connection_state.as_str() {
             Some("ONLINE") => (self.is_offline, self.is_offline_confirmed) = (false, false),
             Some("OFFLINE" | "HIBERNATING") => {
@@ -128,6 +138,7 @@ impl Continuity {
                 self.clocks.clear();
                 self.end_silence(time, sink);
                 (self.is_offline, self.is_offline_confirmed) = (true, true);
+                self.offline_time = (!message.is_retained).then_some(time);
             }
             // The vehicle continues its order, and its states are lost.
             Some("CONNECTIONBROKEN" | "CONNECTION_BROKEN") if !self.is_offline_confirmed => {

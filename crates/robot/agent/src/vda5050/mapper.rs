@@ -244,7 +244,7 @@ impl MessageMapper {
         let update_id = read_integer(update_id).map_or_else(|| update_id.clone(), Value::from);
         let order = document["orderId"].as_str().map(|id| (id.to_owned(), update_id));
         if name == "connection" {
-            vehicle.continuity.handle_connection(&document["connectionState"], message.received_at, sink);
+            vehicle.continuity.handle_connection(&document["connectionState"], &message, sink);
         }
         let is_sign_of_life = matches!(name, "connection" | "visualization" | "order" | "instantActions");
         if is_sign_of_life && (name == "connection" || !message.is_retained) {

@@ -218,6 +218,17 @@ fn reports_a_broken_connection_as_a_loss_unlike_an_announced_end() {
 }
 
 #[test]
+fn expects_no_further_state_after_one_that_closely_follows_offline() {
+    for (elapsed_seconds, is_retained, is_silent) in [(0, false, false), (2, false, true), (0, true, true)] {
+        let mut fixture = Fixture::new(&[]);
+        fixture.send_message("uagv/v2/acme/7/connection", &create_connection("OFFLINE").1.to_string(), is_retained);
+        fixture.elapsed_seconds = elapsed_seconds;
+        fixture.send_message("uagv/v2/acme/7/state", &create_state(0).1.to_string(), false);
+        assert_eq!(fixture.mapper.find_silent_vehicle(fixture.get_time(99)).is_some(), is_silent);
+    }
+}
+
+#[test]
 fn reports_a_silence_when_it_ends() {
     for (name, message) in [create_state(1), create_connection("OFFLINE")] {
         for (elapsed_seconds, has_loss) in [(30, false), (38, true)] {
