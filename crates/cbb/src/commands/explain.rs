@@ -71,7 +71,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         let events = table.format_rows(&rows);
         let text = match &request.other_event {
             None => describe_ancestors(&header.parse_fields()?, &table, &events),
-            Some(other) => describe_relation(&request.event, other, &header.parse_fields()?, &events),
+            Some(other) => {
+                describe_relation(&request.event, other, &header.parse_fields()?, &events, rows.has_observed_event)
+            }
         };
         stdout.write_bytes(text.as_bytes())
     };
@@ -133,15 +135,16 @@ fn describe_ancestors(response: &AncestorsResponse, table: &EventTable, events: 
     format!("What led to {event}, in causal order:\n\n{events}{separator}{notes}")
 }
 
-fn describe_relation(first: &str, second: &str, response: &RelationResponse, path: &str) -> String {
+fn describe_relation(first: &str, second: &str, response: &RelationResponse, path: &str, is_observed: bool) -> String {
+    let verb = if is_observed { "was recorded" } else { "happened" };
     let basis = response.time_basis.as_deref().unwrap_or_default().replace('_', " ");
     let path_basis = match response.proven_by_hashes {
         true => "along this hash path",
         false => "by signed sequence numbers only; hashes do not prove it",
     };
     let sentence = match response.relation.as_str() {
-        "happened_before" => format!("{first} happened before {second}, {path_basis}:"),
-        "happened_after" => format!("{first} happened after {second}, {path_basis}:"),
+        "happened_before" => format!("{first} {verb} before {second}, {path_basis}:"),
+        "happened_after" => format!("{first} {verb} after {second}, {path_basis}:"),
         "earlier_by_time" => {
             format!("{first} is earlier than {second} by {basis} time bounds; no hash path was found.")
         }
@@ -153,6 +156,10 @@ fn describe_relation(first: &str, second: &str, response: &RelationResponse, pat
     let mut text = format!("{}\n", escape_control_characters(&sentence));
     if !path.is_empty() {
         text += &format!("\n{path}");
+    }
+    if is_observed {
+        text +=
+            "\nThe path has observed events, which can have happened in another order than they were recorded in.\n";
     }
     if response.edges.iter().any(|edge| edge == "chain_with_omissions") {
         text += "\nSome entries between two steps of one chain are missing or were not read, and could hide a fork.\n";

@@ -29,6 +29,8 @@ pub struct Rows {
     text: String,
     /// Row by row: the range of each cell in `text`, and its number of characters.
     cells: Vec<(Range<usize>, usize)>,
+    /// Whether any of the events is `observed`.
+    pub has_observed_event: bool,
 }
 
 impl Rows {
@@ -90,6 +92,7 @@ impl EventTable {
     pub fn add_json_rows(&self, json_lines: &[u8], note: Option<&str>, rows: &mut Rows) -> anyhow::Result<()> {
         for event in serde_json::Deserializer::from_str(str::from_utf8(json_lines)?).into_iter() {
             let event: EventRow = event?;
+            rows.has_observed_event |= event.observed;
             let payload = event.payload_base64.and_then(|text| STANDARD.decode_to_vec(text).ok());
             let citations = event.citations.iter().map(|citation| TableCitation {
                 robot: citation.robot.as_deref(),
@@ -126,6 +129,7 @@ impl EventTable {
         let (mut rows, mut payloads) = (Rows::default(), answer.payload_reader());
         rows.cells.reserve(positions.len() * HEADINGS.len());
         for event in positions.map(|position| answer.get_event(position)) {
+            rows.has_observed_event |= event.header().flags.observed;
             let Interval { earliest, latest } = event.interval();
             let citations = event.citations().map(|citation| TableCitation {
                 robot: citation.robot,

@@ -216,3 +216,16 @@ async fn routine_events_with_citations_do_not_hide_a_rare_one() {
     assert_eq!(list_types(&ancestors["events"]), ["brake", "odometry", "collision"]);
     assert_eq!((&ancestors["truncated"], &ancestors["folded"][0]["count"]), (&json!(true), &json!(101)));
 }
+
+#[tokio::test]
+async fn states_only_the_recording_order_of_observed_events() {
+    let cluster = start_with_robots("", &["bridge"]).await;
+    let stops = ["acme/1", "acme/2"].map(|vehicle| json!({"type": "stop", "observed": true, "subjects": [vehicle]}));
+    let receipts = record_with(&cluster, "bridge", "", &stops).await;
+    let [first, second] = [0, 1].map(|index| format!("bridge:{}", receipts[index]["sequence"]));
+    for (left, order, right) in [(&first, "before", &second), (&second, "after", &first)] {
+        let text = cluster.run(&format!("explain {left} {right}")).await.assert_success().stdout;
+        assert!(text.starts_with(&format!("{left} was recorded {order} {right}")), "{text}");
+        assert!(text.contains("can have happened in another order"), "{text}");
+    }
+}
