@@ -104,7 +104,15 @@ impl DecodedRobot {
         if self.streamed.as_ref().is_none_or(|streamed| self.confirms_streamed(header, streamed)) {
             return Ok(false);
         }
-        (self.streamed, self.skipped) = (None, Vec::new());
+        self.remove_streamed(header)
+    }
+
+    /// Removes the streamed entries, and returns whether there were any. The caller must then load them.
+    pub fn remove_streamed(&mut self, header: &EvidenceHeader) -> Result<bool, EvidenceError> {
+        if self.streamed.take().is_none() {
+            return Ok(false);
+        }
+        self.skipped = Vec::new();
         self.relink(header).map(|()| true)
     }
 

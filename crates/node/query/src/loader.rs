@@ -19,7 +19,7 @@ use crate::expiry::list_expiry_defects;
 use crate::messages::{ChainNeed, Need, Scope};
 use crate::plan::{Omissions, RobotPlan};
 use crate::session::Session;
-use crate::streams::Streams;
+use crate::streams::{Streams, can_stream_entries};
 use crate::targets::TargetStatus;
 
 /// The most jobs of one query that read or decode at once.
@@ -231,6 +231,13 @@ impl<'a> Loader<'a> {
         for (id, robot) in &mut self.robots {
             if robot.remove_invalid_streamed(&self.header)? {
                 plans.extend(self.streams.plans.remove(id));
+            }
+        }
+        if !can_stream_entries(self.robots.values().filter_map(DecodedRobot::get_streamed)) {
+            for (id, robot) in &mut self.robots {
+                if robot.remove_streamed(&self.header)? {
+                    plans.extend(self.streams.plans.remove(id));
+                }
             }
         }
         Ok(plans)

@@ -11,7 +11,7 @@ use crate::context_budget::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
 use crate::loader::Loader;
 use crate::plan::RobotPlan;
 use crate::stream_service::{PlanStream, StreamReply};
-use crate::streams::select_entries;
+use crate::streams::{can_stream_entries, select_entries};
 use crate::targets::TargetStatus;
 
 /// The memory of a streamed entry's share of receipts and citations, which cannot spill.
@@ -58,9 +58,11 @@ impl Loader<'_> {
         });
         let replies = stream::iter(Vec::from_iter(requests)).map(ask_replica).buffer_unordered(concurrency as usize);
         let replies: Vec<_> = replies.filter_map(std::future::ready).collect().await;
-        // The context of streamed entries is one citation deep, so only an answer of that depth may have them.
-        let streamed_count: u64 = iter_planned_entries(&replies).map(|(_, it)| it.get_sequences().get_count()).sum();
-        if streamed_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT { replies } else { Vec::new() }
+        if can_stream_entries(iter_planned_entries(&replies).map(|(_, entries)| entries)) {
+            replies
+        } else {
+            Vec::new()
+        }
     }
 
     /// Returns `None` if `plan` itself shows that nothing of it can be streamed.

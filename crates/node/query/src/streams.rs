@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use cbb_evidence::StreamedEntries;
 use cbb_format::{RobotId, SequenceSet, StreamKey};
 
+use crate::context_budget::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
 use crate::plan::RobotPlan;
 
 /// The robots of one query that have streamed entries.
@@ -39,6 +40,11 @@ impl Streams {
             );
         }
     }
+}
+
+/// The context of streamed `entries` is one citation deep, so they must be enough to give any answer that depth.
+pub(crate) fn can_stream_entries<'a>(entries: impl Iterator<Item = &'a StreamedEntries>) -> bool {
+    entries.map(|it| it.get_sequences().get_count()).sum::<u64>() > MAX_ENTRIES_FOR_DEEPER_CONTEXT
 }
 
 /// Replaces the entries of each portion of `plan` with those that `select` returns.

@@ -15,9 +15,12 @@ use cbb_evidence::{Answer, BundleVersion, DecodeOptions, Threads, TrustRoot, ver
 use cbb_http::HttpError;
 use cbb_retrieval::{QueryReply, build_plan_request, fetch_answer, fetch_bundle, start_query};
 use futures::{StreamExt, stream};
+use serde_json::json;
 
 use super::*;
+use crate::harness::wait_until;
 use crate::http::start_mock_server;
+use crate::robot_session::{RunningAgent, run_query};
 
 const SCENARIO: &str = r#"
 sites = [{ name = "depot", robots = 12, grid.robots_per_zone = 2 }]
@@ -340,4 +343,40 @@ async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_o
         cluster.run(&format!("token revoke {}", token["id"].as_str().unwrap())).await.assert_success();
     }
     assert_eq!(list_refusals(&alice, request).await, [Some(ErrorCode::Unauthenticated); 3]);
+}
+
+#[tokio::test]
+async fn busy_robot_elsewhere_does_not_limit_the_depth_of_context() {
+    let robots = ["cart", "tug"];
+    let cluster = start_with_robots("", &robots).await;
+    let [mut cart, mut tug] = robots.map(|robot| RunningAgent::start(&cluster, robot, ""));
+    let mut citations = json!([]);
+    for event_type in ["order", "plan", "accelerate"] {
+        let event = json!({"type": event_type, "citations": citations, "pose": {"x": 0, "y": 0}});
+        citations = json!([cart.save_event(event).await["token"]]);
+    }
+    tug.save_event(json!({"type": "odometry", "pose": {"x": 100, "y": 0}})).await;
+    let start = Timestamp::now();
+    cart.save_event(json!({"type": "collision", "citations": citations})).await;
+    for _ in 0..30 {
+        // The bounding box of this route contains the area, so only the entries show that the tug is elsewhere.
+        for (x, y) in [(100, 100), (0, 100), (100, 100), (100, 0)] {
+            tug.send_request(json!({"type": "odometry", "pose": {"x": x, "y": y}})).await;
+        }
+        for index in 0..1000 {
+            tug.send_request(json!({"type": "scan", "urgent": index == 0 || index == 999})).await;
+        }
+        cart.save_event(json!({"type": "scan"})).await;
+    }
+    let selection = format!("--site plant --from {start} --to {} --near 0,0,5 --type collision", Timestamp::now());
+    wait_until("the window is covered", async || {
+        let answer = run_query(&cluster, &selection).await;
+        (answer["elsewhere"] == json!(["tug"]) && list_reasons(&answer).is_empty()).then_some(())
+    })
+    .await;
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    for source in [OFFLINE, &selection] {
+        let types = list_types(&run_query(&cluster, source).await["events"]);
+        assert_eq!(types, ["order*", "plan*", "accelerate*", "collision"], "{source}");
+    }
 }
