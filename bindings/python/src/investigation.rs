@@ -79,6 +79,14 @@ fn convert_error(error: ApiError) -> PyErr {
     }
 }
 
+fn warn_of_unknown_types(python: Python<'_>, names: &[String]) -> PyResult<()> {
+    for name in names {
+        let message = format!("unknown type {name:?}: no stored event has it; check its spelling");
+        python.import("warnings")?.call_method1("warn", (message, python.get_type::<PyRuntimeWarning>()))?;
+    }
+    Ok(())
+}
+
 fn parse_selection(json: &str) -> PyResult<SelectionRequest> {
     serde_json::from_str(json).map_err(create_input_error)
 }
@@ -114,18 +122,15 @@ impl Connection {
     fn export_bundle(&self, python: Python<'_>, selection_json: &str, path: PathBuf) -> PyResult<()> {
         let request = ExportRequest::new(parse_selection(selection_json)?);
         let (unknown_type, log_warning) = python.detach(|| self.write_bundle(&request, &path))?;
-        if let Some(name) = unknown_type {
-            let message = format!("unknown type {name:?}: no stored event has it; check its spelling");
-            python.import("warnings")?.call_method1("warn", (message, python.get_type::<PyRuntimeWarning>()))?;
-        }
+        warn_of_unknown_types(python, unknown_type.as_slice())?;
         log_warning.map_or(Ok(()), |warning| Err(VerificationError::new_err(warning)))
     }
 
     fn run_query(&self, python: Python<'_>, selection_json: &str) -> PyResult<Evaluation> {
         let selection = parse_selection(selection_json)?;
-        python.detach(|| {
-            let answer = self.runtime.block_on(cbb_retrieval::fetch_answer(&self.client, selection));
-            Evaluation::new(&answer.map_err(convert_error)?)
-        })
+        let answer = python.detach(|| self.runtime.block_on(cbb_retrieval::fetch_answer(&self.client, selection)));
+        let answer = answer.map_err(convert_error)?;
+        warn_of_unknown_types(python, &answer.get_summary().unknown_types)?;
+        python.detach(move || Evaluation::new(&answer))
     }
 }

@@ -44,3 +44,12 @@ def test_raises_after_writing_a_bundle_without_a_required_cosignature(
     with pytest.raises(cbb.VerificationError, match="does not verify"):
         cbb.Client().export_bundle(selection, directory / "incident.cbb")
     assert (directory / "incident.cbb").read_bytes().startswith(b"cbb bundle\n")
+
+
+def test_query_warns_of_an_unknown_type_as_an_export_does(fleet: Fleet) -> None:
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        recorder.record("collision")
+    selection = dataclasses.replace(fleet.create_selection(), types=["collision", "colision"])
+    with pytest.warns(RuntimeWarning, match="colision") as warnings:
+        result = cbb.Client().run_query(selection)
+    assert (len(warnings), result.to_arrow().num_rows) == (1, 1)
