@@ -62,6 +62,34 @@ describe("context", () => {
     await waitForText(page, "decoded with another schema of its type");
   });
 
+  it("is not decoded offline with a replaced schema without a warning", async (test) => {
+    createSite("yard", ["sensor", "cart"]);
+    const odometry = Array(2000).fill({ type: "odometry" });
+    const messages = ["int32 limit", "int32 limit_mm"].map((definition) => {
+      const payload = { ...SCHEMA.payload, schema: { ...SCHEMA.payload.schema, data_base64: btoa(definition) } };
+      const events = [{ ...SCHEMA, payload }, ...(definition.endsWith("mm") ? odometry : []), MESSAGE];
+      return workspace.recordEvents("sensor", [...events, ...odometry])[events.length - 1];
+    });
+    const from = new Date(Date.now() - 1).toISOString();
+    workspace.recordEvents("cart", [{ type: "slow", citations: messages.map((message) => message.token) }]);
+    const to = new Date().toISOString();
+    const selection = ["--site", "yard", "--robot", "cart", "--from", from, "--to", to];
+    workspace.recordEvents("cart", []);
+    workspace.runCommand(["export", ...selection, "--output", "yard.cbb"]);
+    const page = await openUrl(test, await workspace.startServer(["view", "yard.cbb", ...TRUST_ROOT]));
+    const route = new URLSearchParams({
+      site: "yard",
+      robot: "cart",
+      from,
+      to,
+      event: `sensor:${messages[1].sequence}`,
+    });
+    await getRegion(page, "Events").waitFor();
+    await page.goto(new URL(`#/incident?${route}`, page.url()).href);
+    await waitForText(page, "limit: 7");
+    await waitForText(page, "decoded with another schema of its type");
+  });
+
   it("is searched offline, where an unknown robot is refused", async (test) => {
     const page = await openUrl(test, bundleLink);
     await searchRobot(page, "");

@@ -10,6 +10,7 @@ const COLUMN_TYPES = {
   sequence: BigUint64Array,
   hash_prefix: Uint32Array,
   type_index: Uint32Array,
+  schema: Uint32Array,
   flags: Uint8Array,
   pose_event: Uint32Array,
   pose: Float64Array,

@@ -66,6 +66,7 @@ export class Timeline {
     this.sequences = columns.sequence;
     this.hashPrefixes = columns.hash_prefix;
     this.typeIndexes = columns.type_index;
+    this.schemaIndexes = columns.schema;
     this.flags = columns.flags;
     this.poseEvents = columns.pose_event;
     this.poses = columns.pose;
@@ -228,13 +229,11 @@ export class Timeline {
   }
 
   /**
-   * Returns the payload of the schema entry that is in force for `event`.
+   * Returns the payload of the schema entry that is in force for `event`, if the answer shows which one that is.
    * @param {EventRow} event
    */
-  findSchema({ chain, type, sequence }) {
-    const entry = this.header.schema_entries.findLast(
-      (candidate) => candidate.chain === chain && candidate.type === type && candidate.sequence < sequence,
-    );
-    return entry && this.header.schemas[entry.schema];
+  findSchema(event) {
+    const index = this.findEvent(formatReference(event));
+    return index === null ? undefined : this.header.schemas[this.schemaIndexes[index]];
   }
 }

@@ -39,23 +39,24 @@ async function fetchSchema({ selection, schemas }, event, signal) {
  */
 export async function findSchema(incident, event, signal) {
   const { timeline } = incident.store.state;
+  const json = timeline.findSchema(event);
+  if (json || !event.payload_base64 || decodeText(decodeBase64(event.payload_base64)) !== null) return { json };
+  const { schemas, schema_entries: entries } = timeline.header;
+  const candidates = entries.filter((entry) => entry.type === event.type);
+  const ownEntry = candidates.findLast((entry) => entry.chain === event.chain && entry.sequence < event.sequence);
   const index = timeline.findEvent(formatReference(event));
-  const isSelected = index !== null && !(timeline.flags[index] & Flag.CONTEXT);
-  if (isSelected || !event.payload_base64 || decodeText(decodeBase64(event.payload_base64)) !== null) {
-    return { json: timeline.findSchema(event) };
-  }
   let problem = "This bundle has no schema for it. Export one that selects this robot at this time.";
-  if (!incident.bundleName) {
+  if (index !== null && !(timeline.flags[index] & Flag.CONTEXT)) {
+    if (!ownEntry) return { json };
+    problem = "A missing or forked entry can have replaced its schema.";
+  } else if (!incident.bundleName) {
     try {
       return { json: await fetchSchema(incident, event, signal) };
     } catch (error) {
       problem = `Its schema could not be read: ${/** @type {Error} */ (error).message}`;
     }
   }
-  const json = timeline.findSchema(event);
-  if (json) return { json };
-  const { schemas, schema_entries: entries } = timeline.header;
-  const substitute = entries.findLast((entry) => entry.type === event.type);
+  const substitute = ownEntry ?? candidates.at(-1);
   const caveat = substitute ? `${problem} It is decoded with another schema of its type, which may differ.` : problem;
   return { json: substitute && schemas[substitute.schema], caveat };
 }

@@ -11,7 +11,6 @@ mod ros1_message;
 mod ros2_idl;
 mod ros2_profile;
 mod ros2_types;
-mod schema_index;
 mod table;
 
 pub use csv_file::{CsvEncoder, escape_formulas};

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use cbb_evidence::{Answer, Event, EventId};
+use cbb_evidence::{Answer, Event, EventId, SchemaIndex};
 use cbb_format::{ChannelSchema, OriginalTimes, SchemaDefinition};
 use cbb_spill::SpillVec;
 use mcap::records::MessageHeader;
@@ -16,7 +16,6 @@ use crate::mcap_container::{ChannelRegistry, Chunk, Container, Definitions};
 use crate::ros1_message::Ros1Converter;
 use crate::ros2_profile::{TopicNames, Wrapper, is_ros2_channel};
 use crate::ros2_types::TypeRegistry;
-use crate::schema_index::SchemaIndex;
 use crate::{ExportError, FileEncoder};
 
 /// Writes the `ros2` profile, in which every payload is CDR.

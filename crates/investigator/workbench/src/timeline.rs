@@ -1,8 +1,12 @@
 //! An answer without payloads, as columns that a browser uses without parsing them.
 //! `docs/api.md` specifies the layout.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use cbb_evidence::{Answer, AnswerSummary, Event, EventId, EvidenceError, TimeBasis, format_time, list_caveats};
+use cbb_evidence::{
+    Answer, AnswerSummary, Event, EventId, EvidenceError, SchemaIndex, TimeBasis, format_time, list_caveats,
+};
 use cbb_format::{ChainId, ChannelSchema};
 use cbb_spill::SpillVec;
 use indexmap::IndexSet;
@@ -17,6 +21,8 @@ use crate::tracks::group_by_track;
 const ALIGNMENT: usize = 8;
 /// The `edge_cause` of a citation whose target the timeline does not have.
 const NO_EVENT: u32 = u32::MAX;
+/// The `schema` of an event whose schema is unknown.
+const NO_SCHEMA: u32 = u32::MAX;
 /// Less than a nanosecond, so that `time` still increases along every edge.
 const TIME_STEP_MS: f64 = 1.0 / (1 << 20) as f64;
 /// Less than a microsecond.
@@ -56,6 +62,9 @@ struct Schemas<'a> {
     /// The distinct payloads of the schema entries.
     schemas: IndexSet<String>,
     schema_entries: Vec<SchemaEntry<'a>>,
+    /// The index into `schemas` of each schema entry.
+    #[serde(skip)]
+    indexes: BTreeMap<EventId, u32>,
 }
 
 #[derive(Serialize)]
@@ -85,6 +94,7 @@ struct Columns {
     edge_effect: SpillVec<u8>,
     edge_kind: SpillVec<u8>,
     time_basis: SpillVec<u8>,
+    schema: SpillVec<u8>,
 }
 
 fn subtract_to_ms(time: i64, origin: i64) -> f64 {
@@ -131,7 +141,7 @@ impl Columns {
     }
 
     /// Returns each column's name, the width of its elements in bytes, and its bytes.
-    fn into_named(self) -> [(&'static str, usize, SpillVec<u8>); 14] {
+    fn into_named(self) -> [(&'static str, usize, SpillVec<u8>); 15] {
         [
             ("time", 8, self.time),
             ("earliest_offset", 4, self.earliest_offset),
@@ -147,6 +157,7 @@ impl Columns {
             ("edge_effect", 4, self.edge_effect),
             ("edge_kind", 1, self.edge_kind),
             ("time_basis", 1, self.time_basis),
+            ("schema", 4, self.schema),
         ]
     }
 }
@@ -161,6 +172,8 @@ pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Bytes
     let origin = first_step.map_or(answer.get_summary().from, |event| graph.get_time(event.id()));
 
     let (mut columns, mut types, mut time_bases) = (Columns::default(), IndexSet::new(), Vec::new());
+    let schemas = collect_schemas(&graph)?;
+    let schema_index = (!schemas.indexes.is_empty()).then(|| SchemaIndex::new(answer));
     for ids in tracks.values() {
         if let Some(cause) = find_branch_point(&graph, &indexes, ids[0]) {
             columns.push_edge(cause, indexes[ids[0]], EdgeKind::Branch);
@@ -168,6 +181,10 @@ pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Bytes
         for &id in ids {
             let event = answer.get_event_by_id(id);
             columns.push_event(&event, types.insert_full(event.event_type()).0, graph.get_time(id), origin);
+            if let Some(schema_index) = &schema_index {
+                let schema = schema_index.find_entry(answer, &event).and_then(|entry| schemas.indexes.get(&entry));
+                columns.schema.extend_from_slice(&schema.unwrap_or(&NO_SCHEMA).to_le_bytes());
+            }
             let basis = event.time_basis();
             time_bases.extend((!time_bases.contains(&basis)).then_some(basis));
             columns.time_basis.extend(time_bases.iter().position(|other| *other == basis).map(|index| index as u8));
@@ -196,7 +213,7 @@ pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Bytes
         time_bases,
         tracks: tracks.collect(),
         key_events: suggest_key_events(&graph).iter().map(|event| indexes[event.id()]).collect(),
-        schemas: collect_schemas(&graph)?,
+        schemas,
         byte_delta: is_byte_delta,
         columns: columns.iter().map(|(name, _, bytes)| (*name, bytes.len())).collect(),
     };
@@ -226,6 +243,7 @@ fn collect_schemas<'a>(graph: &Graph<'a>) -> Result<Schemas<'a>, EvidenceError> 
             && let Some(payload) = payloads.read(&event)?
         {
             let (schema, _) = result.schemas.insert_full(String::from_utf8_lossy(payload).into_owned());
+            result.indexes.insert(event.id(), schema as u32);
             let (chain, sequence) = (event.chain(), event.sequence());
             result.schema_entries.push(SchemaEntry { chain, sequence, event_type, schema });
         }

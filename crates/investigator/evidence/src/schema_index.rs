@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use cbb_evidence::{Answer, Event, EventId, Reason};
 use cbb_format::{ChainId, ChannelSchema};
+
+use crate::{Answer, Event, EventId, Reason};
 
 /// The schema entries of an answer.
 #[derive(Default)]
-pub(crate) struct SchemaIndex {
+pub struct SchemaIndex {
     /// By chain and described event type, in causal order.
     entries: HashMap<ChainId, HashMap<String, Vec<EventId>>>,
     /// The first entry of each branch, and each entry whose predecessor is not loaded.
@@ -15,7 +16,8 @@ pub(crate) struct SchemaIndex {
 }
 
 impl SchemaIndex {
-    pub(crate) fn new(answer: &Answer) -> Self {
+    /// Indexes the loaded entries of `answer`.
+    pub fn new(answer: &Answer) -> Self {
         let mut index = Self::default();
         for event in answer.loaded_events() {
             if event.id().index == 0 || event.predecessor().is_none() {
@@ -31,7 +33,7 @@ impl SchemaIndex {
     }
 
     /// Returns the schema entry of `event`, unless an entry that `answer` lacks can have replaced it.
-    pub(crate) fn find_entry(&self, answer: &Answer, event: &Event<'_>) -> Option<EventId> {
+    pub fn find_entry(&self, answer: &Answer, event: &Event<'_>) -> Option<EventId> {
         let versions = self.entries.get(&event.chain())?.get(event.event_type())?.iter().copied();
         let mut run_end = Some(event.id());
         while let Some(end) = run_end {
