@@ -15,8 +15,17 @@ acknowledges nothing.
 
 None. Only a best-effort subscription cannot block, and Fast DDS 3.2 reports every publisher's history as `UNKNOWN`, so
 the node cannot use one for these publishers alone. For all publishers it would lose latched history, and a topic's last
-message without a trace, which is worse. A choice by rate does not help, because the rate can rise during the pause. A
-shorter lease only shortens the block, and drops a loaded node's subscriptions.
+message without a trace, which is worse. A choice by rate does not help, because the rate can rise during the pause.
+
+A shorter lease was tried, through a Fast DDS profile, in one run each:
+
+| Pause | Lease of 20 s | Lease of 2 s |
+|---|---|---|
+| 12 s, at about 830 messages/s | 46 calls failed; 5,000 messages recorded | No call failed; none of 9,928 recorded |
+| 12 s, at about 4,600 messages/s | Not run | 4 calls failed; none recorded |
+| 6 s, with one message | Recorded | Lost, and declared |
+
+It is not the default: it still blocks a fast publisher, and loses an emergency stop that the long lease recovers.
 
 A node that is merely slow blocks nobody: the middleware's threads acknowledge, and its queue displaces old messages.
 
