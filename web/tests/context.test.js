@@ -65,24 +65,25 @@ describe("context", () => {
   it("is not decoded offline with a replaced schema without a warning", async (test) => {
     createSite("yard", ["sensor", "cart"]);
     const odometry = Array(2000).fill({ type: "odometry" });
-    const messages = ["int32 limit", "int32 limit_mm"].map((definition) => {
-      const payload = { ...SCHEMA.payload, schema: { ...SCHEMA.payload.schema, data_base64: btoa(definition) } };
-      const events = [{ ...SCHEMA, payload }, ...(definition.endsWith("mm") ? odometry : []), MESSAGE];
-      return workspace.recordEvents("sensor", [...events, ...odometry])[events.length - 1];
-    });
+    const payload = { ...SCHEMA.payload, schema: { ...SCHEMA.payload.schema, data_base64: btoa("int32 limit_mm") } };
+    const [oldSchema] = workspace.recordEvents("sensor", [SCHEMA, ...odometry]);
+    workspace.recordEvents("sensor", [{ ...SCHEMA, payload }, ...odometry]);
+    const [message] = workspace.recordEvents("sensor", [MESSAGE]);
+    // The first citation puts the replaced schema into the bundle.
+    const citations = [oldSchema.token, message.token];
     const from = new Date(Date.now() - 1).toISOString();
-    workspace.recordEvents("cart", [{ type: "slow", citations: messages.map((message) => message.token) }]);
+    workspace.recordEvents("cart", [{ type: "slow", citations }]);
     const to = new Date().toISOString();
     const selection = ["--site", "yard", "--robot", "cart", "--from", from, "--to", to];
     workspace.recordEvents("cart", []);
-    workspace.runCommand(["export", ...selection, "--output", "yard.cbb"]);
+    workspace.runCommand(["export", ...selection, "--include-system", "--output", "yard.cbb"]);
     const page = await openUrl(test, await workspace.startServer(["view", "yard.cbb", ...TRUST_ROOT]));
     const route = new URLSearchParams({
       site: "yard",
       robot: "cart",
       from,
       to,
-      event: `sensor:${messages[1].sequence}`,
+      event: `sensor:${message.sequence}`,
     });
     await getRegion(page, "Events").waitFor();
     await page.goto(new URL(`#/incident?${route}`, page.url()).href);
