@@ -10,5 +10,5 @@ the whole stream while it could not read those.
 
 **Fix.** It then logs the hot entries, and leaves the archived ones to a later tree.
 
-**Test.** `every_node_exports_a_witnessed_hot_window_during_an_outage` now records just before it archives, but does not
-force that order. It passed 12 of 12 runs with the fix and 4 of 4 without, so the fix is unconfirmed.
+**Test.** `every_node_exports_a_witnessed_hot_window_during_an_outage` repeats its archive pass until the outage begins with archived
+entries in no tree. Without the fix its export then exits 3.

@@ -112,7 +112,11 @@ impl Context {
         let Some(link) = state.transparency.get_attestations(AttestationKind::Cosignatures).get_latest() else {
             return Ok(None);
         };
-        Ok(skip_lost(self.read_record(link.address).await)?.map(|record| (link.log_position, record)))
+        match self.read_record(link.address).await {
+            // A missing object must not prevent all later cosignatures.
+            Err(LogError::Unavailable { .. }) if self.is_record_archived(link.address) => Ok(None),
+            result => Ok(skip_lost(result)?.map(|record| (link.log_position, record))),
+        }
     }
 
     /// Returns the checkpoints after `first` that a trust root with other witnesses or another threshold

@@ -25,6 +25,7 @@ use crate::cosignatures::{AttestedCheckpoint, SizedCheckpoint};
 use crate::error::skip_lost;
 use crate::log_reader::{LogReader, sign_frontier};
 use crate::rosters::RosterSource;
+use crate::search::CountIncreases;
 use crate::sequencer::{RequestRosters, Round};
 use crate::shard_tree::{ShardTree, StreamLeaves};
 
@@ -143,6 +144,24 @@ impl ShardRanges {
             let leaves =
                 (first_leaf_index..).zip(row.iter_leaves()).map(|(index, leaf)| (index, row.stream.robot, leaf));
             leaves.filter(|(.., leaf)| requested.overlaps(SequenceRange::new(leaf.first_sequence, leaf.last_sequence)))
+        })
+    }
+
+    /// Whether `trees` have leaves over all requested entries that the last one lists as logged, all received after
+    /// `time_ns`. No tree up to that time is needed then.
+    fn is_received_after<'a>(&self, trees: impl Iterator<Item = &'a ShardTree>, time_ns: i64) -> bool {
+        let (mut proven, mut last_tree) = (BTreeMap::<_, SequenceSet>::new(), None);
+        for tree in trees {
+            for (.., leaf) in self.iter_leaves(tree).filter(|(.., leaf)| leaf.first_received_ns > time_ns) {
+                let sequences = SequenceRange::new(leaf.first_sequence, leaf.last_sequence);
+                proven.entry((leaf.chain, leaf.class)).or_default().insert(sequences);
+            }
+            last_tree = Some(tree);
+        }
+        last_tree.is_some_and(|tree| {
+            self.list_logged(tree).into_iter().all(|(stream, sequences)| {
+                sequences.subtract(proven.entry((stream.chain.0, stream.class as u8)).or_default()).is_empty()
+            })
         })
     }
 
@@ -334,7 +353,14 @@ impl Context {
 
     async fn search_trees(&self, request: ProveShard) -> Result<ShardReply, LogError> {
         let ProveShard { history, ranges, window_end_ns, needs_seals } = request;
-        let trees = self.find_count_increases(&history, window_end_ns, |tree| ranges.count_logged(tree)).await?;
+        let CountIncreases { trees, failures } =
+            self.find_count_increases(&history, window_end_ns, |tree| ranges.count_logged(tree)).await;
+        for (failed, error) in failures {
+            let later_trees = trees.iter().filter(|(link, _)| link.number > failed.number).map(|(_, tree)| &tree.body);
+            if !ranges.is_received_after(later_trees, failed.time_ns) {
+                return Err(error);
+            }
+        }
         let prove_trees = move || {
             let mut reply = ShardReply::default();
             if let Some((_, newest)) = trees.last().filter(|_| !needs_seals) {

@@ -197,6 +197,14 @@ impl Context {
         Ok(record)
     }
 
+    /// Whether this node's store reads the record at `address` from a shared archive.
+    pub fn is_record_archived(&self, address: RecordAddress) -> bool {
+        self.control.get_state().shards.get(address.shard).is_some_and(|shard| {
+            let stream = StreamKey { robot: shard.recorder_robot, chain: address.chain, class: StreamClass::Sealed };
+            self.store.get_archived_sequences(&stream).covers(SequenceRange::new(address.sequence, address.sequence))
+        })
+    }
+
     async fn fetch_segment(&self, address: RecordAddress) -> Result<Bytes, LogError> {
         if self.control.get_state().shards.get(address.shard).is_none() {
             self.control.confirm_version().await?;

@@ -66,6 +66,13 @@ impl IncreaseSearch {
     }
 }
 
+/// The result of [`Context::find_count_increases`].
+pub(crate) struct CountIncreases {
+    pub trees: Vec<(RecordLink, Arc<Record<ShardTree>>)>,
+    /// The trees that could not be read, but may return. The count can also increase at or before them.
+    pub failures: Vec<(RecordLink, LogError)>,
+}
+
 impl Context {
     /// Returns the trees of `history` at which `count_entries` increases, oldest first.
     pub async fn find_count_increases(
@@ -73,16 +80,22 @@ impl Context {
         history: &History,
         expected_time_ns: i64,
         count_entries: impl Fn(&ShardTree) -> u128,
-    ) -> Result<Vec<(RecordLink, Arc<Record<ShardTree>>)>, LogError> {
+    ) -> CountIncreases {
         let (mut search, mut trees) = (IncreaseSearch::new(history, expected_time_ns), BTreeMap::new());
+        let mut failures = Vec::<(RecordLink, _)>::new();
         loop {
-            let links = search.list_next_links();
+            let mut links = search.list_next_links();
+            links.retain(|link| failures.iter().all(|(failed, _)| failed.number < link.number));
             if links.is_empty() {
-                return Ok(search.iter_increases().filter_map(|(_, number, _)| trees.remove(&number)).collect());
+                let trees = search.iter_increases().filter_map(|(_, number, _)| trees.remove(&number)).collect();
+                return CountIncreases { trees, failures };
             }
             let results = join_all(links.iter().map(|link| self.read_record::<ShardTree>(link.address))).await;
             for (link, result) in links.into_iter().zip(results) {
-                let tree = skip_lost(result)?;
+                let tree = skip_lost(result).unwrap_or_else(|error| {
+                    failures.push((link, error));
+                    None
+                });
                 search.add_result(link, tree.as_ref().map(|tree| (count_entries(tree), &tree.history)));
                 trees.extend(tree.map(|tree| (link.number, (link, tree))));
             }

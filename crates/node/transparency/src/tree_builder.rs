@@ -124,8 +124,7 @@ impl TreeBuilder {
             tracing::warn!(shard = %self.shard, stream_count = unproven.len(), "logging ranges without a proof again");
             last_relog_number = get_next_number(&history);
         }
-        let robots = state.robots.iter_shard(self.shard).filter(|robot| !robot.is_recorder);
-        let statuses = robots.flat_map(|robot| context.store.list_streams(robot.id));
+        let statuses = self.iter_streams(&state);
         let work: Vec<_> = statuses.filter_map(|status| find_unlogged_ranges(status, &streams, &unproven)).collect();
         let unlogged_count = work.iter().map(|(_, _, unlogged)| unlogged.get_count()).sum();
         context.unlogged_counts.lock().insert(self.shard, unlogged_count);
@@ -188,6 +187,10 @@ impl TreeBuilder {
                 tracing::error!(%error, "logging the whole shard again");
                 return Ok((BTreeMap::new(), get_next_number(history)));
             }
+            Err(error @ LogError::Unavailable { .. }) if self.context.is_record_archived(latest.address) => {
+                tracing::error!(%error, "logging the shard's hot entries again");
+                return Ok((self.list_archived_ranges(state), get_next_number(history)));
+            }
             result => result?,
         };
         let is_in_shard =
@@ -196,6 +199,22 @@ impl TreeBuilder {
             (row.stream, StreamLeaves { stream: row.stream, logged: row.logged.clone(), leaves: Vec::new() })
         };
         Ok((tree.streams.iter().filter(is_in_shard).map(copy_row).collect(), tree.last_relog_number))
+    }
+
+    /// Returns the archived ranges as logged ones, so that an outage does not make the shard log all of its history
+    /// again. An export that finds no proof of such a range requests one.
+    fn list_archived_ranges(&self, state: &ControlState) -> BTreeMap<StreamKey, StreamLeaves> {
+        let create_row = |status: StreamStatus| {
+            let (stream, mut logged) = (status.key, BranchLevels::default());
+            logged.insert_part(&get_held_levels(&status), &self.context.store.get_archived_sequences(&stream));
+            (stream, StreamLeaves { stream, logged, leaves: Vec::new() })
+        };
+        self.iter_streams(state).map(create_row).collect()
+    }
+
+    fn iter_streams(&self, state: &ControlState) -> impl Iterator<Item = StreamStatus> {
+        let robots = state.robots.iter_shard(self.shard).filter(|robot| !robot.is_recorder);
+        robots.flat_map(|robot| self.context.store.list_streams(robot.id))
     }
 
     /// Submits a tree until the shard's history changes, and returns whether that tree changed it.

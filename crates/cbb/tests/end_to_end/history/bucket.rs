@@ -248,7 +248,7 @@ async fn hung_store_is_reported_and_fails_commands() {
 async fn every_node_exports_a_witnessed_hot_window_during_an_outage() {
     let Some(store) = Seaweed::start(false).await else { return };
     let (proxy, url) = FaultyProxy::start(&store).await;
-    let cluster = start_with_robots(&store.format_settings(&url), &["cart"]).await;
+    let cluster = start_with_robots(&store.format_settings(&url), &["cart", "gate"]).await;
     let _witness = crate::transparency::start_witness(&cluster, "insurer").await;
     // No export may cache the round with the roster's bytes.
     let advance_log = async || {
@@ -258,16 +258,30 @@ async fn every_node_exports_a_witnessed_hot_window_during_an_outage() {
         }
     };
     advance_log().await;
-    // These entries are archived before the next tree, unless the machine is slow.
-    record_with(&cluster, "cart", "", &[json!({"type": "step"})]).await;
-    archive_everything(&cluster).await;
-    proxy.set_fault(Some(Fault::Outage));
+    let read_log = |index| std::fs::read_to_string(cluster.nodes.get_node_log_path(index)).unwrap();
+    let mut attempts = 0..20;
+    // The outage must begin while archived entries are in no tree.
+    while !(0..3).any(|index| read_log(index).contains("cannot read a stream for its shard tree")) {
+        attempts.next().expect("each attempt logged its entries before the outage");
+        proxy.set_fault(None);
+        super::identity::wait_until_healthy(&cluster).await;
+        record_with(&cluster, "cart", "", &[json!({"type": "step"})]).await;
+        archive_everything(&cluster).await;
+        proxy.set_fault(Some(Fault::Outage));
+        // The gate's trees make the builder read the cart's entries too.
+        for _ in 0..2 {
+            let get_size = async || cluster.run("log status --format json").await.parse_json()["size"].as_u64();
+            let size = get_size().await;
+            record_with(&cluster, "gate", "", &[json!({"type": "step"})]).await;
+            wait_until("the log grows", async || (get_size().await > size).then_some(())).await;
+        }
+    }
     advance_log().await;
     crate::investigation::wait_for_event_age(&cluster, "--robot cart --include-system", 6).await;
     advance_log().await;
     let start = Timestamp::now();
     record_with(&cluster, "cart", "", &[json!({"type": "collision"})]).await;
-    let selection = close_window(&cluster, start, &["cart"]).await;
+    let selection = close_window(&cluster, start, &["cart"]).await + " --robot cart";
     let path = cluster.get_path("cluster/client.toml");
     let config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
     for endpoint in config["endpoints"].as_array().unwrap() {

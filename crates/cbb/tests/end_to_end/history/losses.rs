@@ -54,6 +54,27 @@ async fn destroyed_object_is_recorder_loss_until_its_file_returns() {
 }
 
 #[tokio::test]
+async fn log_continues_without_the_object_of_its_latest_tree() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let _witness = crate::transparency::start_witness(&cluster, "insurer").await;
+    let start = Timestamp::now();
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    // No tree follows the one with the cart's last entry.
+    wait_until_logged(&cluster, &crate::robot_session::select_since(start)).await;
+    let earlier_proof = export_and_verify(&cluster, &incident.selection).await;
+    let path = archive_and_hide_object(&cluster).await;
+
+    crate::robot_session::enroll_robot(&cluster, "gate").await;
+    let start = Timestamp::now();
+    record_with(&cluster, "gate", "", &[json!({"type": "open"})]).await;
+    let export = format!("export {} --robot gate --output gate.cbb", close_window(&cluster, start, &["gate"]).await);
+    wait_until("the hot window is witnessed", async || (cluster.run(&export).await.status == 0).then_some(())).await;
+
+    std::fs::rename(cluster.get_path(HIDDEN_OBJECT), path).unwrap();
+    assert_eq!(export_and_verify(&cluster, &incident.selection).await["ranges"], earlier_proof["ranges"]);
+}
+
+#[tokio::test]
 async fn robot_uploads_its_copy_of_a_destroyed_object() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
     let start = Timestamp::now();
