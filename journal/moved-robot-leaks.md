@@ -18,7 +18,5 @@ where a leaf of the log ends, so the headers up to there remain.
 
 **Test.** `scoped_bundle_lacks_the_backlog_from_before_a_move`.
 
-**Still open.** After a paused upload, a bundle had a header from 10 s after the move. A leaf can end only at a seal, and a
-robot that does not know of its move keeps none there in its backlog. The hash path to that seal needs every header. An
-entry's hash has its predecessor's in its own last block, so a bundle could carry SHA-256's state after each header
-instead. That needs a new section in the format and in both verifiers, and was not built.
+**Still open.** The last zone of the other site. A robot repeats it in each entry and signed seal until it names another, also after the move,
+so no bundle with those can omit it. For the backlog after a move, see [backlog-after-a-move.md](backlog-after-a-move.md).

@@ -109,6 +109,37 @@ async fn scoped_bundle_lacks_the_backlog_from_before_a_move() {
 }
 
 #[tokio::test]
+async fn scoped_bundle_lacks_the_backlog_from_after_a_move() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    cluster.run("site create yard").await.assert_success();
+    cluster.run("token create reader --role investigator --site plant --output plant.toml").await.assert_success();
+    let _witness = crate::transparency::start_witness(&cluster, "insurer").await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "start"})).await;
+    agent.send_request(json!({"command": "pause_upload"})).await;
+    let departure = agent.send_request(json!({"type": "leave"})).await;
+    let window = crate::robot_session::select_since(Timestamp::now());
+    cluster.run("robot move cart --site yard").await.assert_success();
+    let extend_backlog = async |seconds| {
+        let end = Timestamp::now() + jiff::SignedDuration::from_secs(seconds);
+        crate::harness::wait_until("the backlog is long enough", async || (Timestamp::now() > end).then_some(())).await;
+    };
+    extend_backlog(12).await;
+    let collision = agent.send_request(json!({"type": "yard_collision"})).await;
+    // The live lane would send the collision in a segment of its own.
+    extend_backlog(4).await;
+    agent.send_request(json!({"command": "resume_upload"})).await;
+    agent.finish().await;
+
+    let selection = format!("{window} --config plant.toml");
+    crate::transparency::export_until(&cluster, &selection, "incident.cbb", "witnessed_before").await;
+    for (event, event_type, is_expected) in [(departure, "leave", true), (collision, "yard_collision", false)] {
+        let output = cluster.run(&format!("explain cart:{} {OFFLINE}", event["sequence"])).await.stdout;
+        assert_eq!(output.contains(event_type), is_expected, "{output}");
+    }
+}
+
+#[tokio::test]
 async fn zone_of_the_old_site_excludes_no_moved_robot() {
     let (cluster, robots) = (TestCluster::start().await, ["posed", "renamed", "unchanged"]);
     cluster.run("site create yard").await.assert_success();

@@ -7,6 +7,8 @@ use super::{EncodedSegment, SEGMENT_TARGET_BYTES};
 
 /// The limit on the uncompressed size of a merged segment.
 pub(super) const MAX_MERGED_BYTES: usize = SEGMENT_TARGET_BYTES + SEGMENT_TARGET_BYTES / 4;
+/// A bundle has every header up to the end of a segment, so this bounds what it discloses after a move to another site.
+const MAX_MERGED_SPAN_NS: u64 = 8_000_000_000;
 // Each subject takes at least one byte.
 const _: () = assert!(MAX_MERGED_BYTES <= MAX_SEGMENT_SUBJECTS);
 
@@ -38,7 +40,8 @@ fn parse_mergeable_prefix(segments: &[EncodedSegment]) -> Vec<Segment> {
         });
         let fits =
             byte_count <= MAX_MERGED_BYTES && entry_count <= MAX_SEGMENT_ENTRIES && seal_count < MAX_SEGMENT_SEALS;
-        (is_continuation && fits).then_some(segment)
+        let span_ns = descriptor.last_monotonic_time.saturating_sub(segments[0].descriptor.first_monotonic_time);
+        (is_continuation && fits && span_ns <= MAX_MERGED_SPAN_NS).then_some(segment)
     };
     segments.iter().map_while(parse_next).collect()
 }
