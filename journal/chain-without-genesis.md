@@ -23,6 +23,7 @@ claim blocks a chain whose genesis entry is lost too.
 **Tests.** `lists_the_saved_events_of_a_chain_without_its_genesis_entry`,
 `registers_stored_chains_and_keys_without_their_robot`, `genesis_entry_takes_a_chain_from_the_robot_that_claimed_it`.
 
-`known_issue_claim_blocks_a_chain_without_its_genesis_entry` shows the cost. Without the genesis entry, both robots present
-the same thing, a valid seal over the same entries, so no rule can choose the owner. A fix would let two robots have one
-chain id, which citations, the roster and both verifiers rule out. It was not attempted.
+Without the genesis entry, both robots present the same thing, a valid seal over the same entries, so no rule can choose the owner.
+A robot therefore keeps a copy of that entry outside its spool, at the cost of one synced file per new chain, and salvage sends it:
+`copy_of_a_lost_genesis_entry_takes_a_chain_from_the_robot_that_claimed_it`. The uplink does not, since it reads only the spool, whose
+last frame must be the head. `known_issue_claim_blocks_a_chain_without_its_genesis_entry` loses both copies.

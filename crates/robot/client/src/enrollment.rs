@@ -96,7 +96,7 @@ impl Enrollment {
     }
 }
 
-fn decode_genesis(bytes: Bytes) -> Result<(Genesis, EncodedSegment), FormatError> {
+pub(crate) fn decode_genesis(bytes: Bytes) -> Result<(Genesis, EncodedSegment), FormatError> {
     let segment = Segment::parse(bytes.clone())?;
     let mut decoded = DecodedSegment::default();
     decoded.decode(&segment)?;

@@ -11,6 +11,7 @@ use cbb_platform::Platform;
 use crate::chain_writer::ChainWriter;
 use crate::clock_file::ClockFile;
 use crate::loss_file::LossFile;
+use crate::salvage::GENESIS_COPY_FILE_NAME;
 use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory, SpoolIndex, SpoolWriter};
 use crate::{
     ClientError, Event, InputQueue, Observer, Omissions, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions,
@@ -158,6 +159,11 @@ impl OfflineRobot {
         self.index.add_frames(file, length, frames);
         for segment in self.unwritten_segments.drain(..) {
             self.chain.mark_durable(&segment.descriptor);
+            if segment.descriptor.range.sequences.first == 0
+                && let Err(error) = self.directory.write_file(GENESIS_COPY_FILE_NAME, &segment.bytes)
+            {
+                tracing::warn!(%error, "cannot copy the genesis segment");
+            }
         }
         Ok(())
     }

@@ -7,8 +7,12 @@ use bytes::Bytes;
 use cbb_format::{ChainId, Segment, SequenceRange, SequenceSet};
 use cbb_platform::Platform;
 
-use crate::ClientError;
-use crate::spool::{SpoolContents, SpoolDirectory};
+use crate::enrollment::decode_genesis;
+use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory};
+use crate::{ClientError, RobotDirectory};
+
+/// The first segment of the newest chain that a boot has started. Only that entry proves which robot owns the chain.
+pub(crate) const GENESIS_COPY_FILE_NAME: &str = "chain.segment";
 
 /// One segment of a spool.
 #[derive(Debug, Clone)]
@@ -24,6 +28,7 @@ pub struct SalvagedSpool {
     directory: SpoolDirectory,
     contents: SpoolContents,
     tail: Option<Segment>,
+    genesis_copy: Option<SalvagedSegment>,
 }
 
 impl SalvagedSpool {
@@ -34,7 +39,22 @@ impl SalvagedSpool {
         if contents.head.is_none() {
             return Err(ClientError::from_invalid_file(path, "it has no spool with a readable segment"));
         }
-        Ok(Self { tail: contents.read_last_tail(&directory)?, directory, contents })
+        let spool = Self { tail: contents.read_last_tail(&directory)?, directory, contents, genesis_copy: None };
+        Ok(Self { genesis_copy: spool.read_genesis_copy(&RobotDirectory::new(platform, path)), ..spool })
+    }
+
+    /// Returns the copy of a genesis segment, if the spool has its chain and has lost the unsaved original.
+    fn read_genesis_copy(&self, directory: &RobotDirectory) -> Option<SalvagedSegment> {
+        let bytes = directory.read_file(GENESIS_COPY_FILE_NAME).ok()??;
+        let (_, EncodedSegment { descriptor, bytes }) = decode_genesis(bytes.into()).ok()?;
+        let (chain, sequences) = (descriptor.chain, descriptor.range.sequences);
+        let frames = self.contents.files.iter().flat_map(|(name, file)| file.frames.iter().map(|it| (*name, it)));
+        let frames = frames.filter(|(_, frame)| frame.descriptor.chain == chain);
+        let (name, first) = frames.min_by_key(|(_, frame)| frame.descriptor.range.sequences.first)?;
+        let has_original = first.descriptor.range.sequences.first == 0
+            && self.directory.read_segment(name, first).is_ok_and(|bytes| bytes.is_some());
+        let is_saved = self.contents.saved_ranges.get_sequences(chain).covers(sequences);
+        (!has_original && !is_saved).then_some(SalvagedSegment { chain, sequences, bytes: Some(bytes) })
     }
 
     /// Reads the sealed segments in the order of recording, also those that were acknowledged.
@@ -50,7 +70,12 @@ impl SalvagedSpool {
                 })
             })
         });
-        segments.chain(self.list_missing_segments().into_iter().map(Ok))
+        self.genesis_copy
+            .clone()
+            .map(Ok)
+            .into_iter()
+            .chain(segments)
+            .chain(self.list_missing_segments().into_iter().map(Ok))
     }
 
     /// Returns the ranges that were durable, as a later frame or the tail shows, and are neither stored nor acknowledged.
@@ -58,6 +83,9 @@ impl SalvagedSpool {
         let mut stored = BTreeMap::<ChainId, SequenceSet>::new();
         for frame in self.contents.files.values().flat_map(|file| &file.frames) {
             stored.entry(frame.descriptor.chain).or_default().insert(frame.descriptor.range.sequences);
+        }
+        if let Some(copy) = &self.genesis_copy {
+            stored.entry(copy.chain).or_default().insert(copy.sequences);
         }
         let mut segments = Vec::new();
         for (chain, stored) in stored {

@@ -26,8 +26,14 @@ async fn run_boot(cluster: &TestCluster, options: &str, steps: &[&str]) {
     run_agent(cluster, "cart", options, &lines.collect::<String>()).await.assert_success();
 }
 
-/// Runs a boot offline, and another with `later_steps`, and deletes the journal of the first.
+/// Like [`lose_journal`], and also erases the copy of the genesis segment.
 async fn lose_boot(cluster: &TestCluster, steps: &[&str], later_steps: &[&str]) {
+    lose_journal(cluster, steps, later_steps).await;
+    std::fs::write(cluster.get_path("cart/chain.segment"), "").unwrap();
+}
+
+/// Runs a boot offline, and another with `later_steps`, and deletes the journal of the first.
+async fn lose_journal(cluster: &TestCluster, steps: &[&str], later_steps: &[&str]) {
     run_boot(cluster, "--offline", steps).await;
     let files = std::fs::read_dir(cluster.get_path("cart/spool")).unwrap().map(|file| file.unwrap().path());
     let journal = files.filter(|path| path.extension().unwrap() == "journal").max().unwrap();
@@ -76,6 +82,19 @@ async fn genesis_entry_takes_a_chain_from_the_robot_that_claimed_it() {
     run_boot(&cluster, "--offline", &["offline"]).await;
     claim_chain(&cluster).await;
     cluster.run("robot salvage cart").await.assert_success();
+    run_boot(&cluster, "", &["online"]).await;
+    assert_types(&cluster, &["offline", "online"]).await;
+}
+
+#[tokio::test]
+async fn copy_of_a_lost_genesis_entry_takes_a_chain_from_the_robot_that_claimed_it() {
+    let cluster = start_cluster(3).await;
+    wipe_spool(&cluster);
+    lose_journal(&cluster, &[], &["offline"]).await;
+    claim_chain(&cluster).await;
+    // The other entries of the journal are still lost.
+    assert_eq!(cluster.run("robot salvage cart").await.status, 3);
+    assert_types(&cluster, &["offline"]).await;
     run_boot(&cluster, "", &["online"]).await;
     assert_types(&cluster, &["offline", "online"]).await;
 }
