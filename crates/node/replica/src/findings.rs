@@ -90,7 +90,7 @@ impl Context {
     }
 
     /// Reports `finding` once a leader confirms that the registry lacks `public_key`. A node with a
-    /// stale registry would otherwise report every newly enrolled robot.
+    /// stale registry would otherwise report every newly enrolled robot, and an incomplete restore each that a disk returns.
     pub fn report_unless_enrolled(self: &Arc<Self>, public_key: PublicKey, finding: Finding) {
         let (id, context) = (finding.get_id(), self.clone());
         let mut unconfirmed = self.reporter.unconfirmed.lock();
@@ -98,7 +98,7 @@ impl Context {
             return;
         }
         self.tasks.spawn(async move {
-            while context.control.confirm_version().await.is_err() {
+            while context.control.confirm_version().await.is_err() || context.control.get_state().is_being_restored() {
                 tokio::time::sleep(CONFIRMATION_INTERVAL).await;
             }
             if context.control.get_state().robots.get_by_public_key(&public_key).is_none() {

@@ -226,7 +226,7 @@ impl Context {
         self.require_finding(finding).await
     }
 
-    /// Reports a key that the confirmed registry lacks, unless a key entry that introduces it could still arrive.
+    /// Reports a key that the confirmed registry lacks, unless a key entry or a surviving disk could still introduce it.
     async fn report_unknown_key(
         &self,
         robot: RobotId,
@@ -237,7 +237,9 @@ impl Context {
         let Ok(segment) = Segment::parse(bytes.clone()) else {
             return Ok(());
         };
-        if self.find_missing_sequences(robot, segment.chain, segment.sequences.first).is_empty() {
+        if !self.control.get_state().is_being_restored()
+            && self.find_missing_sequences(robot, segment.chain, segment.sequences.first).is_empty()
+        {
             let finding = Finding {
                 discriminator: u64::from_le_bytes(key_id.0),
                 submitted_by: submitted_by.to_owned(),
