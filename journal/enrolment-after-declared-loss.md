@@ -7,17 +7,19 @@ returned, its events of that robot were not served.
 
 **Cause.** The store knows streams by robot id, and the enrolment gave a new one.
 
-**Fix.** Moving the records had been rejected, because it adds a chain before those of a logged roster. But a robot that is enrolled from
-its own directory keeps its chain, so nothing is added. The returning node registers the robot's old keys, saves the records of that chain
-under the new id on a quorum, with their receipts, and then removes its originals. Its superseded state stays until then, so a restart
-repeats the work.
+**Fix.** The returning node finds the new robot by a key, or else by the name, and merges the old one into it: earlier sites, chains in
+the order of their registration, keys and findings. If the two share no key and no chain, the old keys are revoked, as by a replacement. It then
+saves the records under the new id on a quorum, with their receipts, and removes its originals. Its superseded state stays until then, so a
+restart repeats the work.
 
-**Cost.** The moved events are logged only after the node's return, so they can be labelled `late_witness`.
+The first fix moved only a chain that both robots had, because verifiers reject a chain before those of a logged roster. That overlooked that
+an export takes a later roster if the first one disagrees with the registry. A retired robot with another name for the old chains was rejected
+on paper: `--robot` and holds would miss it, and a key can belong to only one robot.
 
-**Still open.** Another chain of the robot cannot be moved; both options were rejected on paper. Verifiers reject it before the logged
-chains. After them it would count as the robot's latest chain in every later window. A robot that had another site is not moved either,
-because events from before an enrolment belong to the enrolment's site. Both cases keep their finding, and
-`enrolment_hides_events_of_lost_node` in `known-issues/` shows the first.
+**Cost.** The Raft command `MergeRobotHistory`. The moved events can be labelled `late_witness`. If a chain or a site is added, new exports of
+windows before the node's return can be labelled `late_roster`.
 
-**Test.** `node_that_was_declared_lost_returns_the_events_of_a_robot_that_was_enrolled_again` and
-`only_a_robot_with_the_same_chain_and_site_takes_over_the_old_keys`.
+A backdated enrolment keeps its time, and its site also applies from the restore on.
+
+**Test.** The four `node_that_was_declared_lost_returns_the_events_of_*`, and
+`robot_that_was_enrolled_again_takes_over_its_old_sites_chains_keys_and_findings`.

@@ -27,6 +27,7 @@ mod shards;
 mod sites;
 mod state;
 mod state_archive;
+mod successors;
 mod superseded;
 mod transparency;
 mod version_1;

@@ -20,6 +20,8 @@ pub const MAX_KEYS_PER_ROBOT: usize = 4096;
 pub const MAX_CHAINS_PER_ROBOT: usize = 4096;
 /// The prefix of the names of recorder robots, which enrolment refuses.
 pub const RECORDER_NAME_PREFIX: &str = "cbb.";
+/// The reason for which a new enrolment revokes a robot's earlier keys.
+pub(crate) const REPLACEMENT_REASON: &str = "replaced by a new enrolment";
 const SHARD_PAGE_LENGTH: u32 = 512;
 
 /// The start of a robot's placement in a site. It lasts until the next one, or until retirement.
@@ -302,6 +304,23 @@ impl Robots {
         Ok(())
     }
 
+    pub(crate) fn merge_history(
+        &mut self,
+        id: RobotId,
+        site_history: &[SiteInterval],
+        chains: &[RobotChain],
+    ) -> Result<(), CommandError> {
+        let mut robot = self.get_mut(id)?.clone();
+        if let Some(chain) = chains.iter().find(|chain| self.by_chain.get(&chain.id).is_some_and(|owner| *owner != id))
+        {
+            return Err(CommandError::already_exists("chain", chain.id));
+        }
+        robot.merge_history(site_history, chains);
+        validate_length("chain list", robot.chains.len(), MAX_CHAINS_PER_ROBOT)?;
+        self.insert(robot);
+        Ok(())
+    }
+
     pub(crate) fn add_key(&mut self, id: RobotId, public_key: PublicKey, time: i64) -> Result<(), CommandError> {
         let key_id = public_key.get_id();
         if let Some(owner) = self.get_by_key_id(key_id) {
@@ -349,7 +368,7 @@ impl Robots {
 
     pub(crate) fn replace_keys(&mut self, id: RobotId, public_key: PublicKey, time: i64) -> Result<(), CommandError> {
         if self.get_by_key_id(public_key.get_id()).is_none() {
-            self.revoke_key(id, None, time, "replaced by a new enrolment".to_owned())?;
+            self.revoke_key(id, None, time, REPLACEMENT_REASON.to_owned())?;
         }
         self.add_key(id, public_key, time)
     }

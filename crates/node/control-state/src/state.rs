@@ -173,6 +173,9 @@ impl ControlState {
             }
             Command::SplitShard { shard } => return self.split_shard(shard).map(Outcome::Shard),
             Command::ObserveZones { site, zones } => self.sites.observe_zones(site, zones),
+            Command::MergeRobotHistory { robot, site_history, chains } => {
+                self.robots.merge_history(robot, &site_history, &chains)
+            }
             Command::RecoverRobots { robots, replica_sets } => self.recover_robots(robots, replica_sets),
             Command::RecoverShard(recovery) => self.recover_shard(*recovery),
             Command::RecoverReplicas { shard, replicas } => self.recover_replicas(shard, replicas),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cbb_format::{NodeId, RobotId, SiteId};
+use cbb_format::{Finding, NodeId, RobotId, SiteId};
 
 use crate::*;
 
@@ -28,14 +28,14 @@ impl ControlState {
         commands.extend(superseded.shards.iter().filter_map(|shard| self.create_robots_command(superseded, shard)));
         let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
         commands.extend(robots.filter_map(|robot| self.list_robot_commands(superseded, robot)).flatten());
-        for old in self.list_unrecovered_robots(superseded) {
-            // The keys verify the records that the successor takes over.
-            let successor = self.find_successor(superseded, old);
-            commands.extend(old.keys.iter().filter_map(|key| create_key_command(successor?, key)));
-        }
-        let is_same_robot = |id| self.get_robot_name(id) == superseded.get_robot_name(id);
-        for FindingRecord { id, finding, annotations, .. } in superseded.findings.iter().map(Arc::as_ref) {
-            if finding.robot.into_iter().chain(finding.other_robot).all(is_same_robot) {
+        let old_robots = self.list_unrecovered_robots(superseded).into_iter();
+        commands.extend(old_robots.filter_map(|old| self.create_merge_command(superseded, old)));
+        let convert_id =
+            |id: Option<RobotId>| id.map_or(Some(None), |id| self.convert_robot_id(superseded, id).map(Some));
+        for FindingRecord { finding, annotations, .. } in superseded.findings.iter().map(Arc::as_ref) {
+            if let Some((robot, other_robot)) = convert_id(finding.robot).zip(convert_id(finding.other_robot)) {
+                let finding = &Finding { robot, other_robot, ..finding.clone() };
+                let id = &finding.get_id();
                 let is_known = self.findings.contains(finding);
                 commands.extend((!is_known).then(|| Command::ReportFinding(Box::new(finding.clone()))));
                 let known_notes = self.findings.get(id).map_or(&[][..], |record| &record.annotations);
@@ -79,15 +79,6 @@ impl ControlState {
     pub fn list_unrecovered_robots<'a>(&self, superseded: &'a Self) -> Vec<&'a Arc<Robot>> {
         let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
         robots.filter(|robot| self.get_robot_name(robot.id) != Some(&robot.name)).collect()
-    }
-
-    /// Returns the robot as which `old` was enrolled again, with its name and one of its chains. Events from before an
-    /// enrolment belong to the first site, so `old` must have been in no other.
-    pub fn find_successor(&self, superseded: &Self, old: &Robot) -> Option<&Robot> {
-        let robot = self.robots.get_by_name(&old.name).filter(|robot| robot.id != old.id)?;
-        let first_site = robot.site_history.first()?.site;
-        let has_same_site = self.convert_site_history(superseded, old)?.iter().all(|it| it.site == first_site);
-        (has_same_site && old.chains.iter().any(|chain| robot.has_chain(chain.id))).then_some(robot)
     }
 
     /// Whether `superseded` has changes from after the version at which this state's history left its own.
@@ -151,7 +142,7 @@ impl ControlState {
         (labels != node.labels).then_some(Command::UpdateNode(NodeUpdate { labels: Some(labels), ..update }))
     }
 
-    fn convert_site_history(&self, superseded: &Self, old: &Robot) -> Option<Vec<SiteInterval>> {
+    pub(crate) fn convert_site_history(&self, superseded: &Self, old: &Robot) -> Option<Vec<SiteInterval>> {
         let convert = |interval: &SiteInterval| {
             Some(SiteInterval { site: self.find_same_site(superseded, interval.site)?, ..*interval })
         };
@@ -162,7 +153,7 @@ impl ControlState {
         Some(self.sites.get_by_name(&superseded.sites.get(id)?.name)?.id)
     }
 
-    fn get_robot_name(&self, id: RobotId) -> Option<&str> {
+    pub(crate) fn get_robot_name(&self, id: RobotId) -> Option<&str> {
         Some(&self.robots.get(id)?.name)
     }
 
@@ -213,7 +204,7 @@ impl ControlState {
 }
 
 /// Returns the command that gives `known` the `key` and its revocation, unless it has both.
-fn create_key_command(known: &Robot, key: &RobotKey) -> Option<Command> {
+pub(crate) fn create_key_command(known: &Robot, key: &RobotKey) -> Option<Command> {
     let robot = known.id;
     let revoke = |Revocation { time, reason }| Command::RevokeRobotKey { robot, key: Some(key.id), time, reason };
     if let Some(known_key) = known.get_key(key.id) {

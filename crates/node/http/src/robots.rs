@@ -32,7 +32,7 @@ fn describe_robot(state: &ControlState, robot: &Robot) -> RobotInfo {
     let is_revoked = robot.keys.iter().all(|key| key.revocation.is_some());
     // A surviving disk can return an old key after a newer one was enrolled.
     let mut keys = Vec::from_iter(&robot.keys);
-    keys.sort_by_key(|key| key.added_at >= robot.enrolled_at);
+    keys.sort_by_key(|key| key.added_at);
     let keys = keys.into_iter().map(|key| RobotKeyInfo {
         id: key.id,
         added_at: format_time(key.added_at),

@@ -148,11 +148,17 @@ async fn enrolment_after_a_restore_waits_for_the_disk_that_may_know_the_robot() 
     })
     .await;
     assert_eq!(run_query(&cluster, &select_since(start)).await["registry_confirmed"], false);
+    wait_until("a node refuses the robot's key", async || {
+        let output = run_agent(&cluster, "cart", "--drain-timeout 5", "").await;
+        output.stderr.contains("is not enrolled").then_some(())
+    })
+    .await;
     cluster.nodes.start_node(survivor).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();
     cluster.run(enrolment).await.assert_success();
     assert_eq!(run_query(&cluster, &select_since(start)).await["registry_confirmed"], true);
     wait_for_event(&cluster, start, "plant", "cart").await;
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
 }
 
 #[tokio::test]
@@ -175,10 +181,12 @@ async fn new_disks_do_not_answer_for_a_robot_that_a_surviving_disk_adds_to_their
     }
 }
 
-#[tokio::test]
-async fn node_that_was_declared_lost_returns_the_events_of_a_robot_that_was_enrolled_again() {
+/// Enrols a robot again in `site`, without its `removed_directory`, while the only node that knew it is declared lost.
+async fn assert_lost_node_returns_events(site: &str, removed_directory: Option<&str>) {
     let (cluster, start) = (TestCluster::start().await, Timestamp::now());
     enroll_robot(&cluster, "gate").await;
+    cluster.run("site create yard").await.assert_success();
+    cluster.run("robot enroll crane --site yard --robot-dir crane").await.assert_success();
     cluster.run("backup --output backup").await.assert_success();
     enroll_robot(&cluster, "cart").await;
     run_agent(&cluster, "cart", "", &json!({"type": "old_key"}).to_string()).await.assert_success();
@@ -195,21 +203,46 @@ async fn node_that_was_declared_lost_returns_the_events_of_a_robot_that_was_enro
     for index in 0..2 {
         cluster.nodes.start_node(index).await.unwrap();
     }
-    for command in ["node declare-lost node-3", "robot enroll cart --site plant --robot-dir cart"] {
+    if let Some(directory) = removed_directory {
+        std::fs::remove_dir_all(cluster.get_path(directory)).unwrap();
+    }
+    for command in ["node declare-lost node-3", &format!("robot enroll cart --site {site} --robot-dir cart")] {
         wait_until(command, async || (cluster.run(command).await.status == 0).then_some(())).await;
     }
     let _witness = start_witness(&cluster, "insurer").await;
+    run_agent(&cluster, "cart", "", "").await.assert_success();
+    let later_start = Timestamp::now();
     run_agent(&cluster, "cart", "", &json!({"type": "new_id"}).to_string()).await.assert_success();
+    let later_selection = format!("--site {site} --from {later_start} --to {}", Timestamp::now());
+    export_until(&cluster, &later_selection, "events.cbb", "witnessed_before").await;
 
     cluster.nodes.start_node(2).await.unwrap();
     let directory = cluster.nodes.get_node_data_directory(2).join("superseded");
     wait_until("the records have moved", async || directory.read_dir().unwrap().next().is_none().then_some(())).await;
-    for (selection, expected_types) in
-        [(earlier_selection, &["old_key", "cart"][..]), (select_since(start), &["old_key", "cart", "new_id"])]
-    {
+    for (selection, expected_types) in [(earlier_selection, &["old_key", "cart"][..]), (later_selection, &["new_id"])] {
         assert_eq!(list_field(&run_query(&cluster, &selection).await["events"], "type"), expected_types);
         export_until(&cluster, &selection, "events.cbb", "witnessed_before").await;
     }
     let findings = cluster.run("findings --format json").await.stdout;
     assert!(!findings.contains("cannot be recovered"), "{findings}");
+}
+
+#[tokio::test]
+async fn node_that_was_declared_lost_returns_the_events_of_a_robot_that_was_enrolled_again() {
+    assert_lost_node_returns_events("plant", None).await;
+}
+
+#[tokio::test]
+async fn node_that_was_declared_lost_returns_the_events_of_a_wiped_spool() {
+    assert_lost_node_returns_events("plant", Some("cart/spool")).await;
+}
+
+#[tokio::test]
+async fn node_that_was_declared_lost_returns_the_events_of_a_replaced_robot() {
+    assert_lost_node_returns_events("plant", Some("cart")).await;
+}
+
+#[tokio::test]
+async fn node_that_was_declared_lost_returns_the_events_of_another_site() {
+    assert_lost_node_returns_events("yard", None).await;
 }
