@@ -117,10 +117,13 @@ impl Fetcher {
                     continue;
                 };
                 cbb_spill::check_space().map_err(EvidenceError::from)?;
-                if !portion.is_saved && can_repair {
-                    can_repair = self.repair_records(page.records.clone()).await;
+                let is_on_quorum = |record: &StoredRecord| {
+                    portion.is_saved && (record.is_tombstone() || plan.is_record_saved(record.get_summary()))
+                };
+                let unsaved = Vec::from_iter(page.records.iter().filter(|record| !is_on_quorum(record)).cloned());
+                if !unsaved.is_empty() && can_repair {
+                    can_repair = self.repair_records(unsaved).await;
                 }
-                let is_saved = portion.is_saved || can_repair;
                 tombstones.extend(page.records.iter().filter(|record| record.is_tombstone()).cloned());
                 for record in page.records.iter().filter(|record| !record.is_tombstone()) {
                     // A restore can have lost the key and each entry that introduces it, and no retry helps then.
@@ -131,6 +134,7 @@ impl Fetcher {
                     citations.extend(record.metadata.iter_citation_digests());
                     has_expired_payloads |= record.get_summary().flags.intersects(SummaryFlags::REDACTED);
                     revoked.extend(revocations.find_defect(record));
+                    let is_saved = can_repair || is_on_quorum(record);
                     (segments.entry((*stream, record.get_summary().range)))
                         .and_modify(|segment: &mut EvidenceSegment| segment.is_saved &= is_saved)
                         .or_insert_with(|| EvidenceSegment::from_record(record, is_saved));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_control_state::{Robot, Site};
-use cbb_evidence::{Answer, Incomplete, Selection};
+use cbb_evidence::{Answer, Selection};
 use cbb_format::{FindingKind, NameHash};
 use futures::future::try_join_all;
 
@@ -105,17 +105,17 @@ impl Session {
         self.look_up_needs(site, selection, needs, needs_proofs).await
     }
 
-    /// Returns the missing spans that a query of `selection` has for `robots`.
-    pub(crate) async fn list_missing_spans(
+    /// Returns an unordered answer with the coverage that a query of `selection` has for `robots`.
+    pub(crate) async fn evaluate_coverage(
         &self,
         site: &Site,
         selection: Selection,
         robots: &[Arc<Robot>],
-    ) -> Result<Vec<Incomplete>, QueryError> {
+    ) -> Result<Answer, QueryError> {
         let needs = self.list_window_needs(site, &selection, robots.iter());
         let (mut loader, plans) = self.look_up_needs(site, &selection, needs, false).await?;
         self.load_coverage(&mut loader, plans).await?;
-        Ok(loader.finish(cbb_evidence::assemble_unordered).await?.get_summary().incomplete.clone())
+        loader.finish(cbb_evidence::assemble_unordered).await
     }
 
     async fn look_up_needs(

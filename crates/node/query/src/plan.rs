@@ -32,6 +32,8 @@ pub(crate) struct RobotPlan {
     pub(crate) has_subjects: bool,
     /// For each stream, the entries that all holders of its portions have, if they are on one branch.
     pub(crate) common_sequences: Vec<(StreamKey, SequenceSet)>,
+    /// For each stream, all entries that a quorum holds. A record can extend past the portion for which it is read.
+    pub(crate) saved_sequences: Vec<(StreamKey, SequenceSet)>,
     /// Whether a replica holds one unbroken run from before the window to after it.
     pub(crate) spans_window: bool,
     pub(crate) omissions: Omissions,
@@ -157,6 +159,7 @@ impl RobotPlan {
             payload_bytes: 0,
             has_subjects: false,
             common_sequences: Vec::new(),
+            saved_sequences: Vec::new(),
             spans_window: false,
             omissions: Omissions::default(),
             skipped: Vec::new(),
@@ -183,6 +186,9 @@ impl RobotPlan {
             let skippable = views.choose_skippable().filter(|_| stream.class == StreamClass::Sealed && has_one_class);
             plan.skipped.extend(skippable.map(|skipped| (stream.chain, skipped)));
             plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
+            let held = views.split(&SequenceSet::from_iter([SequenceRange::ALL]), replica_sets);
+            let saved = held.iter().filter(|portion| portion.is_saved).flat_map(|it| it.sequences.get_ranges());
+            plan.saved_sequences.push((*stream, saved.copied().collect()));
             plan.has_loss_declaration |= views.iter_searches().any(|search| search.has_loss);
             plan.lacks_loss_declaration |=
                 views.iter_searches().map(|it| it.lacks_loss_declaration).min() == Some(true);
@@ -207,6 +213,7 @@ impl RobotPlan {
     /// Adds the entries of a later plan for the same robot.
     pub(crate) fn extend(&mut self, later: Self) {
         self.portions.extend(later.portions);
+        self.saved_sequences.extend(later.saved_sequences);
         self.omissions.undated.extend(later.omissions.undated);
         self.omissions.last_retained.extend(later.omissions.last_retained);
         self.omissions.discontinuities.extend(later.omissions.discontinuities);
@@ -225,6 +232,11 @@ impl RobotPlan {
         let remainder =
             sequences.subtract(&records.iter().map(|record| record.get_summary().range.sequences).collect());
         (records, remainder)
+    }
+
+    /// Returns whether a quorum was seen to hold every entry of `record`.
+    pub(crate) fn is_record_saved(&self, record: &Summary) -> bool {
+        self.saved_sequences.iter().any(|(stream, it)| *stream == record.stream && it.covers(record.range.sequences))
     }
 
     /// Returns whether loading the plan calls no replica.

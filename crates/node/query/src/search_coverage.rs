@@ -3,11 +3,11 @@
 //! A searched range can be too long to evaluate whole. So the replicas name the times at which a robot's
 //! record is not one unbroken run, and the query's evaluation decides those (`journal/search-coverage.md`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cbb_control_state::Robot;
-use cbb_evidence::{Interval, Reason, Selection, Window};
+use cbb_evidence::{Answer, Interval, Reason, Selection, Window};
 use cbb_format::{RobotId, StreamClass, system};
 use futures::{StreamExt, TryStreamExt};
 
@@ -115,10 +115,20 @@ impl SiteScan<'_> {
         // An expired payload hides no match of a condition on headers, and those of anchors never expire alone.
         let types = if group.filter.needs_payload() { group.filter.types.clone() } else { vec![system::ANCHOR.into()] };
         let selection = Selection { types, ..Selection::new(&group.site.name, window.from, window.to) };
-        match self.session.list_missing_spans(group.site, selection, &robots).await {
+        match self.session.evaluate_coverage(group.site, selection, &robots).await {
             Err(QueryError::TooLarge(_)) => robots.iter().for_each(|it| self.add_reason(&it.name, Reason::TimeUnknown)),
-            spans => spans?.iter().for_each(|span| self.add_reason(&span.robot, span.reason)),
+            answer => self.add_evaluated_reasons(&answer?, &robots),
         }
         Ok(())
+    }
+
+    fn add_evaluated_reasons(&self, answer: &Answer, robots: &[Arc<Robot>]) {
+        answer.get_summary().incomplete.iter().for_each(|span| self.add_reason(&span.robot, span.reason));
+        // Entries that could not be saved give coverage, but the quorum that is scanned can lack them.
+        let unsaved_robots =
+            BTreeSet::from_iter(answer.loaded_events().filter(|it| !it.is_saved()).map(|it| it.robot()));
+        for robot in robots.iter().filter(|it| unsaved_robots.contains(&*it.name) && self.get_reason(it).is_none()) {
+            self.add_reason(&robot.name, Reason::ReplicasUnavailable);
+        }
     }
 }

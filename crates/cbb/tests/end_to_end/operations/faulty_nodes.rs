@@ -1,10 +1,13 @@
 //! Nodes that answer pings, but have a hung or full disk or a cut link.
 
 use cbb_fleet_simulator::NodeFaults;
+use cbb_protocol::robot::{NodeMessage, RobotMessage};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, list_field, wait_until};
+use crate::http::{create_http_client, get_loopback_address, read_administrator_token};
+use crate::ingest::raw_robot::RawRobot;
 use crate::monitoring::find_leader_index;
 use crate::node_faults::{FAULT_SETTING, cut_links, set_faults, wait_for_problem};
 use crate::robot_session::{enroll_robot, run_agent, run_query, select_since};
@@ -113,4 +116,52 @@ async fn node_is_not_safe_to_stop_while_the_others_do_not_reach_each_other() {
     assert_eq!(cluster.run(&command_line).await.status, 3);
     (0..3).for_each(|index| set_faults(&cluster, index, NodeFaults::default()));
     cluster.run(&format!("{command_line} --wait 2m")).await.assert_success();
+}
+
+#[tokio::test]
+async fn longer_resend_that_one_replica_holds_is_neither_saved_nor_silently_uncounted() {
+    let (cluster, start) = (TestCluster::start_with(3, FAULT_SETTING).await, Timestamp::now());
+    // The id of a chain decides which of its holders a query reads.
+    let mut robots = Vec::new();
+    for index in 0..8 {
+        let robot = RawRobot::enroll(&cluster, &format!("cart-{index}")).await;
+        robot.connect(0).await.upload(robot.genesis_segment.clone()).await.unwrap();
+        robots.push(robot);
+    }
+    let (replicas, end) = (list_replica_indexes(&cluster).await, Timestamp::now());
+    fill_disk(&cluster, replicas[0]).await;
+    for robot in &mut robots {
+        let (mut connection, mut time) = (robot.connect(replicas[2]).await, 0);
+        robot.record("tick", b"", |header| time = header.monotonic_time + 600_000_000_000);
+        connection.upload(robot.build_segment(2, 3)).await.unwrap();
+        let fetch_anchor = async || {
+            let anchor = connection.fetch_anchor(time).await?;
+            Some((u64::try_from(i128::from(anchor.beacon.issued.earliest) - end.as_nanosecond()).ok()?, anchor))
+        };
+        let (age_ns, anchor) = wait_until("a beacon is after the window", fetch_anchor).await;
+        let window_ns = end.duration_since(start).as_nanos() as u64;
+        robot.record("brake", b"", |header| header.monotonic_time = time - age_ns - window_ns - 5_000_000_000);
+        let anchor = cbb_format::system::SystemEvent::Anchor(anchor);
+        robot.record(anchor.get_type(), &anchor.encode(), |header| header.monotonic_time = time);
+    }
+    fill_disk(&cluster, replicas[1]).await;
+    for robot in &robots {
+        let (mut connection, message) =
+            (robot.connect(replicas[2]).await, RobotMessage::Segment { is_expedited: true });
+        connection.send_message(&message, Some(robot.build_segment(2, 5))).await;
+        assert!(!matches!(connection.read_answer().await, NodeMessage::Saved { .. }));
+    }
+
+    let selection = serde_json::json!({"site": "plant", "from": "2020-01-01T00:00:00Z", "to": end, "types": ["brake"]});
+    let post_request = async |route: &str, body: serde_json::Value| {
+        let url = format!("http://{}/v1/{route}", get_loopback_address(&cluster, replicas[0]));
+        let request = create_http_client().post(url).bearer_auth(read_administrator_token(&cluster));
+        let response = request.header("content-type", "application/json").body(body.to_string()).send().await.unwrap();
+        serde_json::from_str::<serde_json::Value>(&response.text().await.unwrap()).unwrap()
+    };
+    let count = post_request("search", serde_json::json!({"selection": selection, "count_by": []})).await;
+    let named_count = count["possibly_incomplete"].as_array().unwrap().len();
+    assert!(count["total_count"].as_u64().unwrap() as usize + named_count >= robots.len(), "{count}");
+    let answer = post_request("query", serde_json::json!({"selection": selection})).await;
+    assert!(answer["events"].as_array().unwrap().iter().all(|event| event["saved"] == false), "{answer}");
 }
