@@ -1778,6 +1778,9 @@ class Region:
     def list_polygons(self, maps: list[ZoneMap]) -> list[Polygon]:
         return [polygon for m in maps for zone in self.zones for polygon in m.get(zone, [])]
 
+    def has_shape(self) -> bool:
+        return bool(self.disc or self.list_polygons(self.maps))
+
     def can_poses_exclude(self, zone: str) -> bool:
         return bool(zone) or all(m.get(listed) for m in self.maps for listed in self.zones)
 
@@ -1855,6 +1858,10 @@ class Track:
     def add_hole(self, time: Interval) -> None:
         if time.is_before(self.window) or not self.has_location:
             self.is_point_linked = self.has_all_entries = False
+
+    def add_unsearched_entries(self) -> None:
+        if self.point and not self.has_point_after_window and self.region.has_shape():
+            self.add_presence(UNKNOWN)
 
     def add_entry(self, entry: Entry, zone: str, point: Position | None) -> None:
         if self.has_point_after_window or self.presence == INSIDE:
@@ -1979,7 +1986,7 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
         unreported.has_all_entries = not can_lack_vehicles
         own = replace(unreported, default=default)
         vehicles: dict[str, Track] = {}
-        has_passed_window = False
+        has_passed_window, lookahead_count = False, 0
         unconfirmed_hashes = find_unconfirmed_zones(robot) if is_strict else set()
         is_zone_of_site = not is_strict or arrival == MIN
         for previous, entry in pairwise([entries[0], *entries]):
@@ -1988,6 +1995,7 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
                 for track in (own, unreported, *vehicles.values()):
                     track.add_hole(entry.time)
                 can_lack_vehicles |= not has_passed_window
+                lookahead_count = MAX_HISTORY_ENTRIES if has_passed_window else 0
             follows_loss = entry.type in ("cbb.overflow", "cbb.recovery") and is_before
             if is_strict and (follows_loss or entry.sequence == 0):
                 own.is_point_linked = False
@@ -1995,6 +2003,12 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
                     track.zone, track.overlap, track.is_point_linked = "", UNKNOWN, False
                 if follows_loss:
                     own.has_all_entries = unreported.has_all_entries = False
+            lookahead_count += has_passed_window
+            if is_strict and lookahead_count > MAX_HISTORY_ENTRIES and not can_lack_vehicles:
+                for track in vehicles.values():
+                    track.add_unsearched_entries()
+                if is_of_vehicle(entry):
+                    continue
             is_new_vehicle = is_of_vehicle(entry) and entry.subjects[0] not in vehicles
             if is_strict and has_passed_window and is_new_vehicle:
                 continue

@@ -222,7 +222,7 @@ impl<'a> Locator<'a> {
         if can_lack_vehicles {
             [&mut own, &mut unreported].into_iter().for_each(Tracker::unlink_history);
         }
-        let mut has_passed_window = false;
+        let (mut has_passed_window, mut lookahead_count) = (false, 0);
         // A robot repeats its last zone after a move, so that name is of the old site until it changes.
         let (mut is_zone_of_site, mut previous) = (!is_strict || arrival == i64::MIN, None::<(&str, Interval)>);
         for (branch, count) in lineage {
@@ -234,6 +234,9 @@ impl<'a> Locator<'a> {
                 if !(branch.entries[index].is_linked || (is_first_chain && entry.header().sequence == 0)) {
                     vehicles.values_mut().chain([&mut own, &mut unreported]).for_each(|it| it.add_hole(time));
                     can_lack_vehicles |= !has_passed_window;
+                    if has_passed_window {
+                        lookahead_count = MAX_HISTORY_ENTRIES;
+                    }
                     if is_region_added && has_passed_window {
                         vehicles.values_mut().chain([&mut own]).for_each(Tracker::add_unsearched_entries);
                     }
@@ -244,6 +247,14 @@ impl<'a> Locator<'a> {
                     vehicles.values_mut().chain([&mut own]).for_each(Tracker::unlink_pose);
                     if follows_loss {
                         [&mut own, &mut unreported].into_iter().for_each(Tracker::unlink_history);
+                    }
+                }
+                lookahead_count += u64::from(has_passed_window);
+                // The recorder reads no further for a vehicle's next pose, and the line to that can meet the region.
+                if is_strict && lookahead_count > MAX_HISTORY_ENTRIES && !can_lack_vehicles {
+                    vehicles.values_mut().for_each(Tracker::add_unsearched_entries);
+                    if get_vehicle(entry).is_some() {
+                        continue;
                     }
                 }
                 // The first entry after the window is the last that every route reads.

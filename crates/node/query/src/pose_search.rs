@@ -135,10 +135,22 @@ impl<'a> PoseSearch<'a> {
         let end = first.range.sequences.first;
         let links = starts.into_iter().flatten().filter(|&(start, limit)| self.can_link(start, end, limit));
         let links = links.map(|(start, _)| SequenceRange::new(start.first, end));
+        // Each vehicle has its own next pose. With a longer history, a bridge is selected whatever those are.
+        let needs_next_poses = needs_history && can_be_bridge && end <= MAX_HISTORY_ENTRIES;
+        let lookahead = self.iter_lookahead(last.range.sequences.last).filter(|_| needs_next_poses);
         (
-            records.map(|(it, _)| it.range.sequences).chain(links).collect(),
+            records.map(|(it, _)| it.range.sequences).chain(links).chain(lookahead).collect(),
             undated.map(|(it, _)| it.range.sequences).collect(),
         )
+    }
+
+    /// Returns the entries after `sequence` in which an evaluation looks for each vehicle's next pose, and the
+    /// next held one, which shows that the chain goes on.
+    fn iter_lookahead(&self, sequence: u64) -> impl Iterator<Item = SequenceRange> {
+        let held = self.status.ranges.iter().map(|range| range.sequences);
+        let lookahead = SequenceRange::new(sequence, sequence.saturating_add(MAX_HISTORY_ENTRIES));
+        let next = held.clone().find(|it| it.last > lookahead.last).map(|it| it.first.max(lookahead.last + 1));
+        held.filter_map(move |it| it.intersect(&lookahead)).chain(next.map(|it| SequenceRange::new(it, it)))
     }
 
     /// Returns whether the robot's own estimate dates all of the record or block `summary` after its departure.

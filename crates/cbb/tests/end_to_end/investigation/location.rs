@@ -93,3 +93,25 @@ async fn client_evaluates_zone_query_although_a_robot_elsewhere_restarted() {
     assert_eq!(answer["event_count"], 1500);
     assert_eq!((&answer["elsewhere"], &answer["incomplete"]), (&json!(["cart"]), &json!([])));
 }
+
+#[tokio::test]
+async fn reads_the_next_pose_of_each_vehicle_of_a_bridge() {
+    let (robots, next_positions) = (["crossing", "leaving"], [30, -40]);
+    let cluster = start_with_robots("", &robots).await;
+    let observe = |vehicle: &str, x: i32| json!({"type": "state", "observed": true, "subjects": [vehicle], "pose": {"x": x, "y": 0, "heading": 0}});
+    for robot in robots {
+        record_with(&cluster, robot, "", &[observe("acme/1", -30), observe("acme/2", 100)]).await;
+    }
+    let window = close_window(&cluster, Timestamp::now(), &robots).await;
+    for (robot, x) in robots.into_iter().zip(next_positions) {
+        for _ in 0..8 {
+            record_event(&cluster, robot, observe("acme/2", 100)).await;
+        }
+        record_event(&cluster, robot, observe("acme/1", x)).await;
+    }
+    cluster.run(&format!("export {window} --near 0,0,2 --output incident.cbb")).await.assert_success();
+    for answer in [run_query(&cluster, &format!("{window} --near 0,0,2")).await, run_query(&cluster, OFFLINE).await] {
+        let verdicts = json!([answer["selected"], answer["elsewhere"], answer["unlocated"]]);
+        assert_eq!(verdicts, json!([["crossing"], ["leaving"], []]));
+    }
+}

@@ -139,6 +139,33 @@ fn vehicle_that_is_first_observed_after_the_window_selects_no_robot() {
     assert_eq!(answer.get_summary().unlocated, ["during"]);
 }
 
+/// A vehicle of each bridge has a pose at x = -30 m before the window, and its next at 20 s, after other entries.
+fn evaluate_next_vehicle_poses() -> Answer {
+    let create = |(name, entry_count, next_x)| {
+        create_robot(name, |robot| {
+            let poses = [(9000, None, Some(-30)), (9500, None, Some(100)), (15_000, None, Some(100))];
+            record_reports(robot, &poses, &["first", "second", "second"]);
+            robot.seal();
+            let segment_count = robot.segments.len();
+            record_reports(robot, &Vec::from_iter((0..entry_count).map(|index| (16_000 + index, None, None))), &[]);
+            record_reports(robot, &[(20_000, None, Some(next_x))], &["first"]);
+            robot.seal();
+            if name == "omitted" {
+                robot.segments.truncate(segment_count);
+            }
+        })
+    };
+    let cases = [("crossing", 1023, 50), ("late", 1024, -40), ("leaving", 1023, -40), ("omitted", 1, 50)];
+    evaluate_all(&cases.map(create), crate::location::select_disc())
+}
+
+#[test]
+fn bridge_is_elsewhere_only_if_the_next_pose_of_each_vehicle_is_known() {
+    let answer = evaluate_next_vehicle_poses();
+    assert_eq!(answer.get_summary().elsewhere, ["leaving"]);
+    assert_eq!(answer.get_summary().unlocated, ["late", "omitted"]);
+}
+
 /// Each robot is enrolled again at 29 s, on a monotonic clock that started at 0 s, and declares a loss at 31 s.
 fn evaluate_losses_of_new_chains() -> Answer {
     let create = |(name, start): (&str, i64)| {
@@ -206,6 +233,7 @@ impl Suite {
             ("new-chain-losses", "Losses that began before their chain", evaluate_losses_of_new_chains()),
             ("crossed-fork-0", "A fork that a segment of one branch crosses", evaluate_crossed_fork(0)),
             ("crossed-fork-1", "The same fork, crossed by the other branch", evaluate_crossed_fork(1)),
+            ("next-vehicle-poses", "Vehicles whose next pose is late or omitted", evaluate_next_vehicle_poses()),
             ("late-vehicles", "Vehicles in and after the window", evaluate_late_vehicles()),
         ] {
             self.accept(name, description, 0, export_answer(&answer, Redaction::default(), &LogProofs::default()));
