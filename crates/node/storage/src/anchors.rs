@@ -3,14 +3,14 @@
 
 use std::ops::ControlFlow;
 
-use cbb_format::{AnchorSummary, SequenceRange, SequenceSet, StreamKey, Summary, SummaryFlags, Timestamp};
+use cbb_format::{AnchorSummary, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags, Timestamp};
 
 use crate::index::{Node, Order, Search};
 use crate::{BlockSummary, SearchInterrupt, Store, StoreError, StreamIndex};
 
 /// The most restarts that are read on one side of an entry, to date it.
 const MAX_BOOT_ENDS: usize = 256;
-/// The most entries of a forked chain that are read on one side of an entry, to link it to its anchors.
+/// The most entries of a forked, salvaged or revoked stream that are read on one side of an entry, to link it to its anchors.
 const MAX_LINKING_ENTRIES: u64 = 16_384;
 
 fn is_tombstone(block: &Node) -> bool {
@@ -64,10 +64,10 @@ impl StreamIndex<'_> {
             }
             entries.extend(boot_ends);
             // In a forked chain, only the entries between an anchor and the range show that both are of one branch.
+            // Nor does an evaluation join salvaged or revoked entries across a hole.
+            let needs_links = self.0.snapshot.is_forked || self.0.snapshot.stream.class != StreamClass::Sealed;
             let links = [before, SequenceRange::new(range.last, last.or(inner[1]).unwrap_or(range.last))];
-            entries.extend(
-                links.into_iter().filter(|it| self.0.snapshot.is_forked && it.get_count() <= MAX_LINKING_ENTRIES),
-            );
+            entries.extend(links.into_iter().filter(|it| needs_links && it.get_count() <= MAX_LINKING_ENTRIES));
             next_anchor = Some(inner[1].unwrap_or(u64::MAX));
         }
         Ok(entries)

@@ -236,3 +236,33 @@ async fn forked_entries_without_an_estimate_are_ranked_by_their_intervals() {
         assert_eq!(list_field(&found["events"], "robot"), [expected; 3], "{order}");
     }
 }
+
+#[tokio::test]
+async fn search_gives_a_revoked_entry_the_interval_of_the_query() {
+    let cluster = TestCluster::start().await;
+    let (start, mut robot) = (Timestamp::now(), RawRobot::enroll(&cluster, "cart").await);
+    let (mut connection, mut first_time) = (robot.connect(0).await, 0);
+    connection.upload(robot.genesis_segment.clone()).await.unwrap();
+    robot.record("tick", b"", |header| first_time = header.monotonic_time + 1_000_000_000);
+    connection.upload(robot.build_segment(2, 3)).await.unwrap();
+    let clock = std::time::Instant::now();
+    let read_clock = || first_time + clock.elapsed().as_nanos() as u64;
+    for (request_delay, event_type) in [(1_000_000_000, "brake"), (0, "tick")] {
+        let fetch_anchor = async || connection.fetch_anchor(read_clock() - request_delay).await;
+        let mut anchor = wait_until("the node issues a time", fetch_anchor).await;
+        anchor.reply_monotonic_time = read_clock();
+        let anchor = SystemEvent::Anchor(anchor);
+        robot.record(anchor.get_type(), &anchor.encode(), |header| header.monotonic_time = read_clock());
+        robot.record(event_type, b"", |_| {});
+        robot.record_events(4, "");
+    }
+    cluster.run("robot revoke cart").await.assert_success();
+    robot.connect(0).await.upload_all(&Vec::from_iter((4..=15).map(|it| robot.build_segment(it, it)))).await;
+
+    let window = format!("--site plant --from {start} --to {}", Timestamp::now());
+    let (answer, found) = (run_query(&cluster, &window).await, run_search(&cluster, "--type brake").await);
+    let expected = answer["events"].as_array().unwrap().iter().find(|event| event["type"] == "brake").unwrap();
+    for field in ["earliest", "latest"] {
+        assert_eq!(found["events"][0][field], expected[field], "{field}");
+    }
+}
