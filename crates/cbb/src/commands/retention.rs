@@ -144,6 +144,10 @@ fn print_policy(policy: &RetentionPolicy) -> std::io::Result<()> {
             "\nThe latest changes delete nothing before {time}, unless you run `cbb retention apply`."
         ))?;
     }
+    if let Some(time) = &policy.paused_until {
+        let time = shorten_time(time);
+        print_line(format!("\nScheduled retention is paused at least until {time}, after a restore or a rollback."))?;
+    }
     if policy.expiries.is_empty() {
         return Ok(());
     }

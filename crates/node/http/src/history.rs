@@ -13,7 +13,7 @@ use cbb_control_state::{
 };
 use cbb_query::QueryError;
 use cbb_server::history::jobs::poll_job;
-use cbb_server::history::{convert_hold, list_expired_robots};
+use cbb_server::history::{convert_hold, find_retention_pause, list_expired_robots};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -135,6 +135,7 @@ fn describe_retention(state: &ControlState, time: i64) -> RetentionPolicy {
         type_max_age_seconds: state.retention.rules.type_max_ages.clone(),
         default_max_age_seconds: state.retention.rules.default_max_age,
         scheduled_from: state.retention_grace.get_end(&state.retention.rules, time).map(format_time),
+        paused_until: find_retention_pause(state, time).map(format_time),
         unrecorded_types: Vec::new(),
         expiries: expiries.collect(),
     }

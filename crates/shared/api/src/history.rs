@@ -93,6 +93,9 @@ pub struct RetentionPolicy {
     /// If a recent change deletes more than the rules before it: when the daily pass starts to apply it.
     #[serde(default)]
     pub scheduled_from: Option<String>,
+    /// After a restore or a witness's refusal: the earliest time at which the daily pass deletes anything again.
+    #[serde(default)]
+    pub paused_until: Option<String>,
     /// After a change: its new types that no robot has recorded.
     #[serde(default)]
     pub unrecorded_types: Vec<String>,

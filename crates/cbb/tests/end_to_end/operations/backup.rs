@@ -86,6 +86,17 @@ async fn check_restore_from_sole_survivor(state_index: usize) {
 }
 
 #[tokio::test]
+async fn retention_list_names_the_pause_after_a_restore() {
+    let cluster = TestCluster::start().await;
+    let is_paused = async || cluster.run("retention list").await.assert_success().stdout.contains("is paused");
+    assert!(!is_paused().await);
+    cluster.run("backup --output backup").await.assert_success();
+    cluster.nodes.stop().await.unwrap();
+    restore_cluster(&cluster).await;
+    assert!(is_paused().await);
+}
+
+#[tokio::test]
 async fn restore_refuses_a_damaged_backup_and_a_wrong_node() {
     let cluster = TestCluster::start().await;
     cluster.run("backup --output backup").await.assert_success();

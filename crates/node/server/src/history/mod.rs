@@ -17,7 +17,7 @@ use cbb_archive::{
     Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, LogLeaf, RetentionPlan, ShardView, StreamSequences,
 };
 use cbb_consensus::Control;
-use cbb_control_state::{Command, Expiry, RetentionChange, RetentionCommand};
+use cbb_control_state::{Command, ControlState, Expiry, RetentionChange, RetentionCommand};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
     Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, ShardId, StreamKey, TimeInterval, Timestamp,
@@ -250,11 +250,20 @@ impl Cluster for NodeCluster {
 
 /// Whether only an operator's command may delete anything, because of a recent restore or a rollback that a witness shows.
 fn is_retention_paused(node: &Node) -> bool {
-    let state = node.control.get_state();
+    let pause_end = get_retention_pause_end(&node.control.get_state());
+    pause_end.is_some_and(|end| node.get_confirmed_time().is_none_or(|now| now < end))
+}
+
+/// Returns the earliest end of the pause of scheduled retention, if there is one at `time`.
+pub fn find_retention_pause(state: &ControlState, time: i64) -> Option<i64> {
+    let end = get_retention_pause_end(state).filter(|end| time < *end)?;
+    Some(if state.is_being_restored() { time.saturating_add(RESTORE_GRACE_NS) } else { end })
+}
+
+fn get_retention_pause_end(state: &ControlState) -> Option<i64> {
     let refusal_time = state.findings.find_latest(FindingKind::WitnessRefusal).map(|finding| finding.reported_at);
     let pause_start = state.restorations.last().map(|last| last.time).max(refusal_time);
-    let pause_end = pause_start.map(|time| time.saturating_add(RESTORE_GRACE_NS));
-    pause_end.is_some_and(|end| node.get_confirmed_time().is_none_or(|now| now < end))
+    pause_start.map(|time| time.saturating_add(RESTORE_GRACE_NS))
 }
 
 /// Which rules a pass applies.
