@@ -18,3 +18,7 @@ is registered or has poses; robots of earlier releases record no markers.
 
 **Test.** `state_is_unknown_after_a_crash_until_it_is_stated_again`, `state_from_before_an_unclean_restart_is_unknown`,
 `marks_each_segment_from_a_power_cut_until_an_event_names_the_zone` and the vector `recoveries`.
+
+An independent test of this fix, by a model, found two faults in it. An event that was dated back to before the restart confirmed its zone
+(`event_from_before_a_restart_confirms_no_zone`). And each urgent event closed its segment, which filled a spool at half its capacity;
+it now gets a marker and a seal. That has only the tester's script.

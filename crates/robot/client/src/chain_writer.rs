@@ -142,6 +142,8 @@ pub(crate) struct ChainWriter {
     input_queue: Option<Arc<dyn InputQueue>>,
     /// Input that this boot reads arrived after this monotonic time.
     input_start_time: u64,
+    /// When this process opened the chain. An older event can precede one that the last boot lost.
+    open_time: u64,
     /// The monotonic time of the previous boot's last entry.
     previous_boot_end_time: u64,
     /// The types of the schema entries that were refused since the last entry.
@@ -207,6 +209,7 @@ impl ChainWriter {
             unstated_first_boot: None,
             input_queue: None,
             input_start_time: platform.clock.get_monotonic_time(),
+            open_time: platform.clock.get_monotonic_time(),
             previous_boot_end_time: 0,
             refused_schema_types: BTreeSet::new(),
             entry_time: None,
@@ -330,7 +333,7 @@ impl ChainWriter {
             self.refuse_event(event, update, loss_age_ns);
             return Err(error);
         }
-        let own_zone = event.zone.filter(|_| event.get_vehicle().is_none() && !update.precedes_boot);
+        let own_zone = event.zone.filter(|_| event.get_vehicle().is_none() && self.can_confirm_zone(event, update));
         self.append_recovery(own_zone);
         if own_zone.is_some() {
             self.confirm_zone();
@@ -364,7 +367,8 @@ impl ChainWriter {
         self.entry_time = None;
         if event.urgent {
             self.has_urgent_event = true;
-            if self.is_zone_unconfirmed { self.close_segment() } else { self.seal_head() }
+            self.mark_unconfirmed_zone();
+            self.seal_head();
         }
         if !omissions.is_empty() {
             self.add_refusals(1, if age_ns > 0 { loss_age_ns } else { 0 });
@@ -607,7 +611,7 @@ impl ChainWriter {
         if let Some(vehicle) = event.get_vehicle() {
             self.update_vehicle_zone(vehicle, zone, update);
         } else if let Some(zone) = zone {
-            if !update.precedes_boot {
+            if self.can_confirm_zone(event, update) {
                 self.confirm_zone();
             }
             self.pending_zone = self.update_own_zone(zone, update).or_else(|| Some(zone.into()));
@@ -718,6 +722,10 @@ impl ChainWriter {
             self.append_marker(system::UNCONFIRMED_ZONE);
             self.is_zone_unconfirmed = self.pending_zone.iter().chain([&self.head.zone]).any(|zone| !zone.is_empty());
         }
+    }
+
+    fn can_confirm_zone(&self, event: &Event<'_>, update: Update<'_>) -> bool {
+        !update.precedes_boot && (event.age.is_zero() || update.latest >= self.open_time)
     }
 
     fn confirm_zone(&mut self) {

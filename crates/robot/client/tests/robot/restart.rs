@@ -133,3 +133,26 @@ async fn known_issue_power_cut_loses_a_declaration_that_was_not_flushed() {
     let entries = cluster.lock_store().verify_chain(machine.chain);
     assert!(entries.iter().any(|entry| entry.event_type == "cbb.overflow"), "no overflow");
 }
+
+#[tokio::test(start_paused = true)]
+async fn event_from_before_a_restart_confirms_no_zone() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    machine.clock.clock_id.set("first".into()).unwrap();
+    let zoned = Event { zone: Some("aisle"), ..create_event(&[]) };
+    let mut robot = machine.open();
+    robot.record(&zoned).unwrap();
+    robot.flush().unwrap();
+    drop(robot);
+    sleep(10 * INTERVAL).await;
+
+    let mut robot = machine.open();
+    robot.record(&Event { age: 5 * INTERVAL, ..zoned }).unwrap();
+    (0..20).for_each(|_| _ = robot.record(&Event { urgent: true, ..create_event(&[]) }).unwrap());
+    robot.shutdown().unwrap();
+    machine.drain().await;
+
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    let last_index = entries.iter().rposition(|entry| entry.event_type == "pose").unwrap();
+    assert_eq!(entries[last_index + 1].event_type, "cbb.unconfirmed_zone");
+}
