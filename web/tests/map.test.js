@@ -75,8 +75,11 @@ describe("the map", () => {
     const receipts = workspace.recordEvents("press", Array(30).fill(createEvent("jam", 0)));
     const page = await openSite(test, "stack");
     await waitForText(page, "1 selected");
-    await page.goto(page.url() + receipts.map(({ sequence }) => `&pin=press:${sequence}`).join(""));
-    await page.reload();
+    const url = page.url() + receipts.map(({ sequence }) => `&pin=press:${sequence}`).join("");
+    // The open page can still rewrite its own link.
+    await page.goto("about:blank");
+    await page.goto(url);
+    await waitForText(page, "1 selected");
     const figure = String(/aria-label="Paths of the robots".*?<\/svg>/s.exec(await downloadReport(page)));
     const markers = [...figure.matchAll(/class="leader".*?x2="(.*?)" y2="(.*?)"/g)].map((it) =>
       it.slice(1).map(Number),
