@@ -19,8 +19,8 @@ stopped process.
 **What remains.** If the machine is lost behind a rejecting firewall, all that survives is the same as after a process that
 was killed; if it is rolled back to a snapshot from the cut, the same as after a partition without requests. No rule can
 tell them apart. Naming a period in both would make `cbb audit` exit 3 for ever after every partition, and refusing
-requests without a peer would break the promise that the last replica answers. Observations are kept in memory, so
-the rollback of a whole machine also goes unnoticed if both observers restart meanwhile.
+requests without a peer would break the promise that the last replica answers. The rollback of a whole machine also
+goes unnoticed if no observer answers within 2 s of its start.
 
 **Cost.** One more sync for an act with one copy, and one every 10 s. While an observer is down, a starting node lists its
 entries up to 2 s later. `cbb audit` exits 3 for the period of a lost machine that was only switched off, or that no

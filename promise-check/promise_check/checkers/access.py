@@ -62,12 +62,16 @@ def check_scope_hides_other_sites(history: History) -> Iterator[Violation]:
 def check_reads_are_audited(history: History) -> Iterator[Violation]:
     performed = Counter((query.user, query.source) for query, _ in history.answers)
     # No peer observed such a node, so the log must name the period in which it may have served.
-    expected_prefixes = tuple(
-        f"{fault.detail} was unreachable and then left the cluster"
-        for fault in history.get_records(NodeFault)
-        if fault.kind == "restart_cluster_without_node"
-    )
+    causes = {
+        "restart_cluster_without_node": "left the cluster",
+        "restore_old_disk_beside_stale_peer": "lost its disk",
+    }
     for read in history.get_records(AuditRead):
+        expected_prefixes = tuple(
+            f"{fault.detail.partition(',')[0]} was unreachable and then {causes[fault.kind]}"
+            for fault in history.get_records(NodeFault)
+            if fault.kind in causes and fault.started < read.call.finished
+        )
         problems = read.log.problems if read.log else ()
         is_expected = problems and all(
             problem.startswith(expected_prefixes) for problem in problems

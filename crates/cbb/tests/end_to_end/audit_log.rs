@@ -272,8 +272,23 @@ async fn copy_first_disk(cluster: &TestCluster) -> PathBuf {
 async fn names_the_period_of_an_isolated_node_whose_whole_machine_is_rolled_back() {
     let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
     let copy = copy_first_disk(&cluster).await;
+    let read_generations = |directory: &std::path::Path| -> Option<(u64, Vec<(u32, u64)>)> {
+        serde_json::from_slice(&std::fs::read(directory.join("audit/generation")).ok()?).ok()
+    };
+    let old_generation = read_generations(&copy).unwrap_or_default().0;
+    wait_until("a peer has saved a later generation", async || {
+        let (_, peer_values) = read_generations(cluster.nodes.get_node_data_directory(1))?;
+        peer_values.into_iter().find(|(node, value)| *node == 1 && *value > old_generation)
+    })
+    .await;
     let cluster = isolate_and_query(cluster).await;
-    cluster.nodes.kill_node(0).await.unwrap();
+    for index in 0..3 {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    for index in 1..3 {
+        cluster.nodes.start_node(index).await.unwrap();
+        wait_until("the peer answers", async || cluster.nodes.get_node_status(index).await.ok()).await;
+    }
     std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(0)).unwrap();
     std::fs::rename(copy, cluster.nodes.get_node_data_directory(0)).unwrap();
     _ = std::fs::remove_file(cluster.nodes.get_node_config(0).identity_file.with_added_extension("audit"));
@@ -332,7 +347,10 @@ async fn names_the_period_of_an_isolated_node_that_is_declared_lost_until_it_ret
     cluster.run("node declare-lost node-1").await.assert_success();
     let expected = "node-1 was unreachable and then left the cluster";
     cluster.run(&format!("audit --from {query_time} --to {query_time}")).await.assert_error(3, expected);
-    cluster.run(&format!("audit --from {}", jiff::Timestamp::now())).await.assert_success();
+    // The peers cannot tell that the node has stopped, and it could serve for a day.
+    let select_after = |hours| format!("audit --from {}", query_time + jiff::SignedDuration::from_hours(hours));
+    cluster.run(&select_after(23)).await.assert_error(3, expected);
+    cluster.run(&select_after(25)).await.assert_success();
 
     (0..3).for_each(|index| set_faults(&cluster, index, Default::default()));
     cluster.run(START).await.assert_success();
@@ -362,4 +380,26 @@ async fn known_issue_lost_node_behind_a_rejecting_firewall_hides_its_audit_entri
         let output = cluster.run("audit --action query").await;
         assert!(output.status == 3 || output.stdout.contains("query"), "the query is omitted silently");
     }
+}
+
+#[tokio::test]
+async fn names_no_period_for_a_stopped_node_whose_observers_restart_in_turn() {
+    let cluster = TestCluster::start_with(5, "").await;
+    cluster.run("node safe-to-stop node-5 --wait 2m").await.assert_success();
+    wait_until_committed(&cluster).await;
+    cluster.nodes.kill_node(4).await.unwrap();
+    for index in 0..4 {
+        cluster.nodes.stop_node(index).await.unwrap();
+        cluster.nodes.start_node(index).await.unwrap();
+        cluster.nodes.wait_until_node_ready(index).await.unwrap();
+        // The node lists its entries once it has exchanged observations with its peers.
+        let client = cluster.nodes.client().with_single_endpoint(index);
+        wait_until("the node has checked its disk", async || {
+            let list = client.get_json::<Value>("/v1/audit").await.ok()?;
+            (list["unreachable_nodes"] == serde_json::json!(["node-5"])).then_some(())
+        })
+        .await;
+    }
+    cluster.run("node declare-lost node-5").await.assert_success();
+    cluster.run("audit").await.assert_success();
 }

@@ -29,6 +29,8 @@ use super::{Act, AuditError, QueuedAct, queue_act};
 /// The action of the two entries that bound a gap. A listing shows them as a problem.
 pub(super) const GAP_ACTION: &str = "audit.gap";
 const OBSERVER_COUNT: usize = COPY_COUNT - 1;
+/// During this many probes, a new observer of a stopped node asks the other one for its evidence.
+const INHERITANCE_PROBE_COUNT: u64 = 50;
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Exists from the first start on a disk until that start has been checked.
@@ -42,6 +44,9 @@ pub(super) struct Gap {
     /// The node whose entries may be missing, unless that is the writer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) departed_node: Option<NodeId>,
+    /// For how long after `to` that node can serve, if it is only cut off.
+    #[serde(default)]
+    pub(super) extension_ns: i64,
 }
 
 /// Asks a node for the heads of its own chains that may have no second copy.
@@ -85,7 +90,6 @@ struct Observation {
     replicated_at: Option<Instant>,
     /// The last answer.
     single_copy_heads: Option<Vec<AuditHead>>,
-    generation: u64,
     /// Until then the node answered or did not listen, without a pause in which it could accept a single copy.
     accounted_until: Instant,
 }
@@ -121,22 +125,26 @@ fn rank_observers(state: &ControlState, node: NodeId) -> impl Iterator<Item = No
 /// Answers the calls of this module, and probes the nodes for which this one is an observer.
 pub(super) fn observe_peers(copies: Arc<Copies>, generation: Arc<DiskGeneration>) -> impl Future<Output = ()> {
     let observations = Arc::<Observations>::default();
-    let handler_copies = copies.clone();
+    let (handler_copies, own_generation, observer_generation) =
+        (copies.clone(), generation.clone(), generation.clone());
     copies.mesh.register(move |_, ListSingleCopyHeads| {
-        std::future::ready(handler_copies.list_single_copy_heads().map(|heads| (heads, generation.get_value())))
+        std::future::ready(handler_copies.list_single_copy_heads().map(|heads| (heads, own_generation.get_value())))
     });
     let (control, handler_observations) = (copies.control.clone(), observations.clone());
     copies.mesh.register(move |_, AssessNode { node, uptime }| {
         let state = control.get_state();
+        let generation = observer_generation.get_peer_value(node);
         let is_committed = |head: &AuditHead| is_head_committed(&state, head);
         let assess = |observation: &Observation| Assessment {
             is_suspect: observation.accounted_until.elapsed() >= uptime + CALL_TIMEOUT
                 || !observation.single_copy_heads.iter().flatten().all(is_committed),
             has_answered: observation.single_copy_heads.is_some(),
             replication_age: observation.replicated_at.map(|time| time.elapsed()),
-            generation: observation.generation,
+            generation,
         };
-        std::future::ready(handler_observations.lock().get(&node).map(assess).unwrap_or_default())
+        std::future::ready(
+            handler_observations.lock().get(&node).map_or(Assessment { generation, ..Default::default() }, assess),
+        )
     });
     async move {
         loop {
@@ -148,18 +156,17 @@ pub(super) fn observe_peers(copies: Arc<Copies>, generation: Arc<DiskGeneration>
             tokio::select! {
                 biased;
                 _ = async { states.wait_for(|next| !next.nodes.ptr_eq(&state.nodes)).await.is_ok() } => {}
-                _ = join_all(nodes.iter().map(|node| probe_node(&copies, &observations, *node))), if !nodes.is_empty() => {}
+                _ = join_all(nodes.iter().map(|node| probe_node(&copies, &observations, &generation, *node))), if !nodes.is_empty() => {}
             }
             sleep(RETRY_INTERVAL).await;
         }
     }
 }
 
-async fn probe_node(copies: &Copies, observations: &Observations, node: NodeId) {
-    let first =
-        Observation { replicated_at: None, single_copy_heads: None, generation: 0, accounted_until: Instant::now() };
+async fn probe_node(copies: &Copies, observations: &Observations, own_generation: &DiskGeneration, node: NodeId) {
+    let first = Observation { replicated_at: None, single_copy_heads: None, accounted_until: Instant::now() };
     observations.lock().entry(node).or_insert(first);
-    loop {
+    for probe_index in 0u64.. {
         let start = Instant::now();
         let (heads, is_accounted) = match copies.mesh.call(node, &ListSingleCopyHeads, CALL_TIMEOUT).await {
             Ok(heads) => (heads, true),
@@ -173,12 +180,32 @@ async fn probe_node(copies: &Copies, observations: &Observations, node: NodeId) 
                 observation.accounted_until = start;
             }
             if let Some((heads, generation)) = heads {
-                observation.generation = generation;
+                own_generation.note_peer_value(node, generation);
                 observation.replicated_at = heads.is_empty().then_some(start).or(observation.replicated_at);
                 observation.single_copy_heads = Some(heads);
             }
         }
+        if is_stopped && probe_index < INHERITANCE_PROBE_COUNT {
+            let _ = timeout(PROBE_INTERVAL, inherit_observation(copies, observations, node)).await;
+        }
         sleep(if is_stopped { RETRY_INTERVAL } else { PROBE_INTERVAL }).await;
+    }
+}
+
+/// Continues another observer's evidence about a `node` that stopped before this process could ask it.
+async fn inherit_observation(copies: &Copies, observations: &Observations, node: NodeId) {
+    if observations.lock().get(&node).is_none_or(|observation| observation.single_copy_heads.is_some()) {
+        return;
+    }
+    let request = AssessNode { node, uptime: Duration::ZERO };
+    let mut responses = request_assessments(copies, &request, OBSERVER_COUNT);
+    while let Some(response) = responses.next().await {
+        if let Ok(Assessment { has_answered: true, is_suspect: false, replication_age, .. }) = response
+            && let Some(observation) = observations.lock().get_mut(&node)
+        {
+            observation.single_copy_heads = Some(Vec::new());
+            observation.replicated_at = replication_age.and_then(|age| Instant::now().checked_sub(age));
+        }
     }
 }
 
@@ -208,7 +235,7 @@ impl StartCheck {
         let lost_spans = select_lost_spans(copies, self.spans).await;
         for SingleCopySpan { from, head } in &lost_spans {
             if !gaps.iter().any(|gap| gap.from <= *from && head.max_time <= gap.to) {
-                gaps.push(Gap { from: *from, to: head.max_time, departed_node: None });
+                gaps.push(Gap { from: *from, to: head.max_time, departed_node: None, extension_ns: 0 });
             }
         }
         for gap in gaps {
@@ -281,6 +308,7 @@ pub(super) async fn record_departure(
     copies: &Copies,
     queue: &mpsc::Sender<QueuedAct>,
     node: NodeId,
+    isolation_limit: Duration,
 ) -> Result<(), AuditError> {
     if copies.control.is_declared_lost(node) || is_exempt(&copies.control.get_state(), node) {
         return Ok(());
@@ -294,7 +322,11 @@ pub(super) async fn record_departure(
     let request = AssessNode { node, uptime: Duration::ZERO };
     let responses: Vec<_> = request_assessments(copies, &request, usize::MAX).collect().await;
     match compute_gap(copies, &request, &Vec::from_iter(responses.into_iter().flatten())) {
-        Some(gap) => record_gap(copies, queue, Gap { departed_node: Some(node), ..gap }).await,
+        Some(gap) => {
+            let extension = if is_port_closed(copies, node).await { Duration::ZERO } else { isolation_limit };
+            let extension_ns = extension.as_nanos().try_into().unwrap_or(i64::MAX);
+            record_gap(copies, queue, Gap { departed_node: Some(node), extension_ns, ..gap }).await
+        }
         None => Ok(()),
     }
 }
@@ -346,5 +378,10 @@ fn compute_gap(copies: &Copies, request: &AssessNode, assessments: &[Assessment]
     let replication_time = assessments.iter().filter_map(|it| it.replication_age).min().map(convert_age);
     let join_time = state.nodes.get(request.node)?.iter_keys().map(|key| key.since).min()?;
     let to = convert_age(request.uptime);
-    Some(Gap { from: replication_time.max(last_entry_time).unwrap_or(join_time).min(to), to, departed_node: None })
+    Some(Gap {
+        from: replication_time.max(last_entry_time).unwrap_or(join_time).min(to),
+        to,
+        departed_node: None,
+        extension_ns: 0,
+    })
 }

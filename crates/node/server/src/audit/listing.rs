@@ -23,6 +23,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// An entry of this age is in a committed head, also if that took an election.
 const COMMIT_DELAY_NS: i64 = ELECTION_TIMEOUT.as_nanos() as i64;
 
+/// The longest time from the record of a departure to the change of the node's status.
+const DEPARTURE_DELAY_NS: i64 = 60 * cbb_format::NANOSECONDS_PER_SECOND;
+
 /// Selects entries of the audit log.
 #[derive(Clone, Debug)]
 pub struct AuditQuery {
@@ -148,6 +151,29 @@ fn list_lost_spans(state: &ControlState, times: &RangeInclusive<i64>) -> Vec<Str
     problems
 }
 
+/// Returns the gap that `entry` records, and its writer.
+fn parse_gap(entry: Entry) -> Option<(Gap, NodeId)> {
+    let details = (entry.act.action == GAP_ACTION).then_some(entry.act.details)?;
+    Some((serde_json::from_value(details).ok()?, entry.node))
+}
+
+/// Returns the gaps of the chains that were written when a node left, because those can end after their chains.
+async fn read_departure_gaps(copies: &Copies, heads: &[AuditHead]) -> BTreeSet<(Gap, NodeId)> {
+    let (state, mut gaps) = (copies.control.get_state(), BTreeSet::new());
+    let changes = state.nodes.iter().flat_map(|node| &node.status_history);
+    let is_pending = state.nodes.iter().any(|node| !node.status.is_gone() && copies.control.is_declared_lost(node.id));
+    let mut times = Vec::from_iter(changes.filter(|change| change.status.is_gone()).map(|change| change.time));
+    // A declaration that is not committed yet is recent, or the listing names the lack of a majority.
+    times.extend(is_pending.then(|| copies.platform.clock.get_wall_time()));
+    for head in heads {
+        if times.iter().any(|time| (head.min_time..=head.max_time.saturating_add(DEPARTURE_DELAY_NS)).contains(time)) {
+            let (verified, _) = copies.fetch_any_copy(head, WorkClass::Query).await;
+            gaps.extend(verified.entries.into_iter().filter_map(|(entry, _)| parse_gap(entry)));
+        }
+    }
+    gaps
+}
+
 pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditList {
     let mut problems = Vec::new();
     // A node that returns during the listing may not have been asked.
@@ -155,12 +181,13 @@ pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditLi
     let mut departed_nodes = Vec::from_iter(initial_nodes.iter().map(|node| node.id));
     departed_nodes.retain(|node| copies.control.is_declared_lost(*node));
     let (mut heads, unreachable_nodes) = gather_heads(copies, query, &mut problems).await;
+    let mut gaps = read_departure_gaps(copies, &heads).await;
     heads.retain(|head| head.min_time <= *query.times.end() && *query.times.start() <= head.max_time);
     heads.sort_by_key(|head| Reverse(head.max_time));
     let state = copies.control.get_state();
     problems.extend(list_lost_spans(&state, &query.times));
     let mut newest = BTreeMap::new();
-    let (mut gaps, mut truncated) = (BTreeSet::new(), false);
+    let mut truncated = false;
     for head in heads {
         if newest.len() >= query.limit && newest.first_key_value().is_none_or(|((time, _, _), _)| head.max_time < *time)
         {
@@ -182,7 +209,7 @@ pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditLi
         }
         for (entry, hash) in verified.entries {
             if entry.act.action == GAP_ACTION {
-                gaps.extend(serde_json::from_value::<Gap>(entry.act.details).ok().map(|gap| (gap, entry.node)));
+                gaps.extend(parse_gap(entry));
             } else if query.is_match(entry.time, &entry.act) {
                 newest
                     .insert((entry.time, head.chain, entry.sequence), describe_entry(&state, head.chain, entry, hash));
@@ -193,7 +220,9 @@ pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditLi
             truncated = true;
         }
     }
-    gaps.retain(|(gap, _)| gap.from <= *query.times.end() && *query.times.start() <= gap.to);
+    gaps.retain(|(gap, _)| {
+        gap.from <= *query.times.end() && *query.times.start() <= gap.to.saturating_add(gap.extension_ns)
+    });
     // A node that has returned has its entries, or records a gap itself.
     let is_gone_since = |node, time| {
         let mut changes = initial_nodes.get(node).into_iter().flat_map(|node| &node.status_history);
@@ -201,7 +230,8 @@ pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditLi
             && !changes.any(|it| it.status == NodeStatus::Active && it.time > time)
     };
     gaps.retain(|(gap, _)| gap.departed_node.is_none_or(|node| is_gone_since(node, gap.to)));
-    problems.extend(gaps.into_iter().map(|(Gap { from, to, departed_node }, writer)| {
+    problems.extend(gaps.into_iter().map(|(Gap { from, to, departed_node, extension_ns }, writer)| {
+        let to = to.saturating_add(extension_ns);
         let (node, cause) = departed_node.map_or((writer, "lost its disk"), |node| (node, "left the cluster"));
         let (name, from, to) = (get_node_name(&state, node), format_time(from), format_time(to));
         format!("{name} was unreachable and then {cause}, so its entries from {from} to {to} may be missing")

@@ -130,9 +130,9 @@ impl AuditLog {
     }
 
     /// Records the period in which `node` may have the only copy of entries. This must precede its removal or the
-    /// declaration of its loss, after which no listing names it.
-    pub async fn record_departure(&self, node: NodeId) -> Result<(), AuditError> {
-        gaps::record_departure(&self.copies, &self.queue, node).await
+    /// declaration of its loss, after which no listing names it. A node that is cut off serves for `isolation_limit`.
+    pub async fn record_departure(&self, node: NodeId, isolation_limit: std::time::Duration) -> Result<(), AuditError> {
+        gaps::record_departure(&self.copies, &self.queue, node, isolation_limit).await
     }
 
     /// Archives the entries that `state` has committed beyond `lengths`, and updates `lengths`.
