@@ -13,3 +13,5 @@ current ones lack. Fetching payloads for expired entries instead would undo ever
 **Cost.** Two restarts of each node instead of one.
 
 **Test.** `return_to_the_current_directories_merges_the_events_of_an_undetected_rollback`.
+It failed once on a loaded machine, because it exchanged only `store`, and the slow pass had moved an event to `cold`. It now forces
+that move, and exchanges both, as the runbook says.

@@ -336,7 +336,13 @@ async fn return_to_the_current_directories_merges_the_events_of_an_undetected_ro
     record_with(&cluster, "cart", "", &[json!({"type": "before"})]).await;
     restart_nodes(&cluster, swap_with_old_directory).await;
     record_with(&cluster, "cart", "", &[json!({"type": "during"})]).await;
+    let end = Timestamp::now();
     cluster.run("retention set --type lidar --max-age 1s").await.assert_success();
+    // The pass then also moves the new event from `store` to `cold`.
+    wait_until("every event is older than the rule", async || {
+        (Timestamp::now().duration_since(end).as_secs() >= 3).then_some(())
+    })
+    .await;
     let expire = async || (run_job(&cluster, "retention apply", "redacted_events").await > 0).then_some(());
     wait_until("the cluster without the hold has deleted the incident", expire).await;
 
@@ -350,7 +356,11 @@ async fn return_to_the_current_directories_merges_the_events_of_an_undetected_ro
         cluster.run(&format!("node safe-to-stop node-{} --wait 1m", index + 1)).await.assert_success();
         cluster.nodes.stop_node(index).await.unwrap();
         let directory = cluster.nodes.get_node_data_directory(index);
-        swap_paths(&directory.join("store"), &directory.with_extension("old").join("store"));
+        for name in ["store", "cold"] {
+            let paths = [directory.join(name), directory.with_extension("old").join(name)];
+            paths.iter().for_each(|path| std::fs::create_dir_all(path).unwrap());
+            swap_paths(&paths[0], &paths[1]);
+        }
         cluster.nodes.start_node(index).await.unwrap();
         cluster.nodes.wait_until_ready().await.unwrap();
         wait_until("no copy is missing", async || {
