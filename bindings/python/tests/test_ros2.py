@@ -786,3 +786,19 @@ def test_known_issue_rare_best_effort_message_uncovers_earlier_time(
     query_instant(fleet, node, instant)
     wait_until("it is recorded", lambda: publisher.publish(String()) or fleet.list_events())
     assert not query_instant(fleet, node, instant).incomplete
+
+
+@pytest.mark.xfail(reason="the node keeps no state", raises=AssertionError, strict=True)
+def test_known_issue_restarted_node_repeats_a_latched_message(fleet: Fleet, node: Any) -> None:
+    publisher = node.create_publisher(String, "/stop", LATCHED)
+    publisher.publish(String(data="pressed"))
+    with cbb.Recorder.connect(fleet.start_agent("cart")[1]) as recorder:
+        for _ in range(2):
+            proxy = mock.Mock(wraps=recorder)
+            topic_recorder = TopicRecorder(node, proxy, ["/stop"])
+            topic_recorder.open_inputs()
+            spin_until(node, "it is recorded", lambda proxy=proxy: proxy.record.call_count)
+            topic_recorder.close()
+            recorder.close_input()
+    query_instant(fleet, node, datetime.now(UTC))
+    assert list_texts(fleet.list_events()) == ["pressed"]
