@@ -156,11 +156,17 @@ async fn hold_keeps_the_location_of_a_parked_robot() {
 #[tokio::test]
 async fn held_window_of_a_revoked_robot_is_not_expired() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
-    record_with(&cluster, "cart", "", &[]).await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "start"})).await;
     cluster.run("robot revoke cart").await.assert_success();
-    let start = record_past_hold_margin(&cluster).await;
-    record_with(&cluster, "cart", "", &[json!({"type": "brake", "payload": 1})]).await;
-    let selection = format!("--site plant --from {start} --to {} --type brake", Timestamp::now());
+    agent.save_event(json!({"type": "tick"})).await;
+    crate::investigation::wait_for_event_age(&cluster, "--type tick", 12).await;
+    let start = Timestamp::now();
+    agent.save_event(json!({"type": "brake", "payload": 1})).await;
+    let selection = format!("--site plant --from {start} --to {}", Timestamp::now());
+    crate::investigation::wait_for_event_age(&cluster, "--type brake", 12).await;
+    agent.finish().await;
+    crate::investigation::wait_for_event_age(&cluster, "--include-system", 2).await;
     cluster.run(&format!("hold create claim {selection}")).await.assert_success();
     cluster.run("retention set --other-types --max-age 1s").await.assert_success();
     assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);

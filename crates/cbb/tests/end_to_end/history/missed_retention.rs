@@ -63,3 +63,22 @@ async fn restart_does_not_repeat_a_pass_whose_rule_was_extended_and_shortened_ag
     let [extend, shorten] = ["10y", "1d"].map(|age| format!("retention set --type lidar --max-age {age}"));
     assert_restart_keeps_incident(&[&extend, "hold release claim", &shorten]).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the expired payload is served")]
+async fn known_issue_node_serves_expired_payloads_until_it_repeats_the_pass() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    let incident = Incident::record(&cluster, &[json!({"type": "lidar", "payload": 1})]).await;
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
+    // A file in place of the directory makes every pass of this node fail.
+    std::fs::write(cluster.nodes.get_node_data_directory(0).join("cold"), "").unwrap();
+    assert_eq!(cluster.run("retention apply").await.status, 1);
+    assert!(cluster.run("retention list --format json").await.parse_json()["expiries"].get(0).is_some());
+    let path = cluster.get_path("cluster/client.toml");
+    let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+    config["endpoints"].as_array_mut().unwrap().truncate(1);
+    std::fs::write(&path, config.to_string()).unwrap();
+    let answer = run_query(&cluster, &incident.selection).await;
+    assert_eq!(list_reasons(&answer), ["cart expired"], "the expired payload is served");
+}
