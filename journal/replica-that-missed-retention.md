@@ -16,3 +16,11 @@ serves its copy until that pass ends.
 
 **Cost.** The command `AdvanceCutoffs`. Without an archive, each replica also follows the daily passes of the others, and
 runs one after each start.
+
+**Still open.** `known_issue_node_serves_expired_payloads_until_it_repeats_the_pass`. These options were rejected on paper:
+
+| Option | Why it fails |
+|---|---|
+| Refuse reads of old records while behind | Two replicas are behind during each daily pass, and all three after a restart, so held windows could not be exported |
+| Redact on each read | It needs the holds' entries, which only the queries of a pass determine |
+| Prefer replicas that have logged the expiry | A replica with nothing to delete logs none, and a search reads from a quorum |

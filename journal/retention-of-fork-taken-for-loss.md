@@ -9,6 +9,6 @@ its own branch covered, without declaring it as replaced. A replica with that ex
 stream, it compares that stream with the whole catalogue, which drops replaced extents whose objects are gone.
 
 **Cost.** A forked robot's destroyed object costs one reading of the catalogue a minute while it is queried. A pass that meets such a deleted extent
-can fail once, and its repetition succeeds: that happened with 1 of 7,500 seeds.
+plans again; before, it failed once, with 1 of 7,500 seeds (`pass_succeeds_although_another_primary_has_deleted_an_extent_of_a_fork`).
 
 **Test.** `retention_of_a_fork_on_changing_primaries_leaves_no_damage`. 2 of its first 1,000 seeds reported a missing object, and none of 7,500 does now.

@@ -214,7 +214,8 @@ impl Context {
             *total += report;
             report_progress(&total);
         };
-        let writes: Vec<_> = all_shards.iter().map(|shard| self.write_shard(shard, &pass, &add_progress)).collect();
+        let writes: Vec<_> =
+            all_shards.iter().map(|shard| self.write_shard_with_retry(shard, &pass, &add_progress)).collect();
         let results: Vec<_> = stream::iter(writes).buffer_unordered(MAX_CONCURRENT_SHARDS).collect().await;
         self.import_entries(&[]).await?;
         results.into_iter().collect::<Result<(), _>>()?;

@@ -41,6 +41,23 @@ impl EncodedPage {
 }
 
 impl Context {
+    /// Like [`Self::write_shard`], and plans again once if entries have left the index since the plan. That happens when a
+    /// read finds that another primary has replaced and deleted an extent of a fork.
+    pub async fn write_shard_with_retry(
+        &self,
+        shard: &ShardView,
+        pass: &Pass,
+        add_progress: &(dyn Fn(PassReport) + Sync),
+    ) -> Result<(), ArchiveError> {
+        match self.write_shard(shard, pass, add_progress).await {
+            Err(ArchiveError::Store(cbb_storage::StoreError::Corrupt { .. })) => {
+                self.import_entries(&[]).await?;
+                self.write_shard(shard, pass, add_progress).await
+            }
+            result => result,
+        }
+    }
+
     /// Runs `pass` over `shard`, and passes what each commit did to `add_progress`.
     pub async fn write_shard(
         &self,

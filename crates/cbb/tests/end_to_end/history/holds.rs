@@ -127,6 +127,7 @@ async fn hold_fails_only_while_an_unreachable_node_has_an_uncommitted_expiry() {
                 cluster.nodes.kill_node(index).await.unwrap();
             }
         }
+        proxy.set_fault(None);
         cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_error(status, message);
     }
 }

@@ -72,7 +72,9 @@ async fn known_issue_node_serves_expired_payloads_until_it_repeats_the_pass() {
     advance_clocks(&cluster, 2).await;
     cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
     // A file in place of the directory makes every pass of this node fail.
-    std::fs::write(cluster.nodes.get_node_data_directory(0).join("cold"), "").unwrap();
+    let directory = cluster.nodes.get_node_data_directory(0).join("cold");
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::write(directory, "").unwrap();
     assert_eq!(cluster.run("retention apply").await.status, 1);
     assert!(cluster.run("retention list --format json").await.parse_json()["expiries"].get(0).is_some());
     let path = cluster.get_path("cluster/client.toml");

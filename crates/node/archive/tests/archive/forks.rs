@@ -169,18 +169,18 @@ async fn replica_deletes_the_blocks_of_a_fork_that_expired_before_it_compared_th
 }
 
 /// Runs passes on changing primaries, each of which has missed some records of two branches.
-async fn run_random_passes(seed: u64) {
+async fn run_random_passes(seed: u64, step_count: i64, entry_count: u64) {
     let mut counter = seed << 32;
     let mut choose_index = |count: usize| {
         counter += 1;
         usize::from(cbb_crypto::sha256(&[&counter.to_le_bytes()]).0[0]) % count
     };
-    let (objects, chain, mut nodes) = (Arc::new(InMemory::new()), TestChain::generate(0, 200), Vec::new());
+    let (objects, chain, mut nodes) = (Arc::new(InMemory::new()), TestChain::generate(0, entry_count), Vec::new());
     for index in 0..3 {
         nodes.push(open_empty_node(&objects, index).await);
     }
     let (mut branches, mut saved, mut cutoff) = ([(chain.clone(), 0), (chain.fork_at(20), 20)], Vec::new(), 0);
-    for time in (0..60).map(|step| chain.time + step * 1_000_000_000) {
+    for time in (0..step_count).map(|step| chain.time + step * 1_000_000_000) {
         let node_index = choose_index(3);
         let archive = &nodes[node_index].1;
         match choose_index(8) {
@@ -192,8 +192,9 @@ async fn run_random_passes(seed: u64) {
             _ => {
                 let branch_index = if branches[0].1 < 20 { 0 } else { choose_index(2) };
                 let (branch, first) = &mut branches[branch_index];
-                let end = (*first + 1 + choose_index(8) as u64).min(200);
-                let record = crate::retention::set_receipt(branch.build_record((*first).min(199), end - 1), time);
+                let end = (*first + 1 + choose_index(8) as u64).min(entry_count);
+                let record =
+                    crate::retention::set_receipt(branch.build_record((*first).min(entry_count - 1), end - 1), time);
                 let absent_index = choose_index(6);
                 for (_, (store, _)) in nodes.iter().enumerate().filter(|(index, _)| *index != absent_index) {
                     store.insert(vec![record.clone()], Priority::Live).await.unwrap();
@@ -220,6 +221,11 @@ async fn run_random_passes(seed: u64) {
 async fn retention_of_a_fork_on_changing_primaries_leaves_no_damage() {
     // With the last two, a primary deletes an extent that another replica has on a branch of its own.
     for seed in (0..20).chain([240, 262]) {
-        run_random_passes(seed).await;
+        run_random_passes(seed, 60, 200).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pass_succeeds_although_another_primary_has_deleted_an_extent_of_a_fork() {
+    run_random_passes(316, 130, 600).await;
 }
