@@ -104,7 +104,7 @@ async fn zone_hold_keeps_what_a_robot_cites_before_it_forks() {
 async fn hold_fails_only_while_an_unreachable_node_has_an_uncommitted_expiry() {
     use super::faulty_proxy::{Fault, FaultyProxy};
     for (fault, status, message) in
-        [(None, 0, "already expired"), (Some(Fault::StalledCommit), 1, "not in the catalogue")]
+        [(None, 200, r#""expired_robots":["cart"]"#), (Some(Fault::StalledCommit), 503, "not in the catalogue")]
     {
         let Some(store) = super::seaweed::Seaweed::start(false).await else { return };
         let (proxy, url) = FaultyProxy::start(&store).await;
@@ -117,18 +117,23 @@ async fn hold_fails_only_while_an_unreachable_node_has_an_uncommitted_expiry() {
         let mut command = cluster.build_command("retention apply".split(' ')).spawn().unwrap();
         let find_expiry =
             async || cluster.run("retention list --format json").await.parse_json()["expiries"].get(0).cloned();
-        let expiry = wait_until("the expiry is logged", find_expiry).await;
+        wait_until("the expiry is logged", find_expiry).await;
         match fault {
             Some(_) => command.kill().await.unwrap(),
             None => assert!(command.wait().await.unwrap().success()),
         }
-        for index in 0..3 {
-            if expiry["node"] == format!("node-{}", index + 1) {
-                cluster.nodes.kill_node(index).await.unwrap();
-            }
-        }
+        let primary = cluster.run("placement --format json").await.parse_json()["shards"][0]["replicas"][0].take();
+        let primary_index = (0..3).find(|index| primary == format!("node-{}", index + 1)).unwrap();
+        cluster.nodes.kill_node(primary_index).await.unwrap();
         proxy.set_fault(None);
-        cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_error(status, message);
+        let address = crate::http::get_loopback_address(&cluster, (primary_index + 1) % 3);
+        let selection =
+            json!({"site": "plant", "from": incident.events[0]["earliest"], "to": Timestamp::now().to_string()});
+        let (token, request) =
+            (crate::http::read_administrator_token(&cluster), json!({"name": "claim", "selection": selection}));
+        let (method, path) = (cbb_api::Method::POST, cbb_api::history::HOLDS_PATH);
+        let response = crate::http::send_request(address, method, path, &token, &request.to_string()).await;
+        assert!(response.0 == status && response.1.contains(message), "{response:?}");
     }
 }
 
