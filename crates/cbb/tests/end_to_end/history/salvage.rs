@@ -87,3 +87,27 @@ async fn salvage_after_a_revocation_stores_only_the_unsaved_segments() {
     assert_eq!(count_payloads(&cluster, start, "impact").await, 1);
     assert_eq!(list_finding_kinds(&cluster).await, ["after_revocation"]);
 }
+
+#[tokio::test]
+async fn salvage_supplies_the_destroyed_blocks_of_an_object() {
+    let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
+    record_with(&cluster, "cart", "--offline", &create_events("lidar")).await;
+    super::formats::copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
+    record_with(&cluster, "cart", "", &create_events("brake")).await;
+    let selection = format!("{} --require-complete", close_window(&cluster, start, &["cart"]).await);
+    archive_everything(&cluster).await;
+    let (_, path) = find_files(&cluster, "/objects/").remove(0);
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[200_000..400_000].fill(0);
+    restart_nodes(&cluster, |_| std::fs::write(&path, &bytes).unwrap()).await;
+    cluster.run("robot salvage image").await.assert_success();
+    let expected = [["lidar"; EVENT_COUNT as usize], ["brake"; EVENT_COUNT as usize]].concat();
+    let is_complete = async || (cluster.run(&format!("query {selection}")).await.status == 0).then_some(());
+    wait_until("the window is complete", is_complete).await;
+    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), expected);
+    assert!(list_finding_kinds(&cluster).await.contains(&"recorder_loss".to_owned()));
+    wait_until("the primary has the copy", async || (cluster.run("scrub").await.status == 0).then_some(())).await;
+    archive_everything(&cluster).await;
+    erase_stores(&cluster).await;
+    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), expected);
+}
