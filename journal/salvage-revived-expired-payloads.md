@@ -16,7 +16,8 @@ The wall clock counts too: a first attempt without it refused an offline fork, w
 
 **A robot's own upload.** A robot that boots from an old image deletes what is acknowledged, and resends what is not, so dropping such
 segments would lose a fork whose clocks were reset. They are saved, and the next pass compares them with the transparency log. It deletes
-each one that leads by hash to a leaf from before the cutoff, unless a hold needs it. Before, they aged anew for a whole retention period.
+the payloads of each one that leads by hash to a leaf from before the cutoff, unless a hold needs it. Before, they aged anew for a whole retention period.
+The headers still do. A first version deleted them with their anchors, which made recent windows `expired`, as an independent test by a model showed.
 
 That proof is not possible at ingest: a segment that ends inside a leaf needs its successors, which arrive later. Digests in each
 tombstone would allow it, at 4 bytes per entry for ever. A copy whose original was never logged, or whose leaf the fork cuts, still ages anew.

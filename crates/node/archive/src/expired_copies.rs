@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cbb_format::system::is_system_type;
 use cbb_format::{
     ChainRange, DecodedSegment, Hash, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary,
     SummaryFlags, Timestamp,
@@ -16,16 +17,18 @@ use crate::archive::Context;
 
 const PAGE_BYTES: usize = 4 << 20;
 
-/// Returns the last entry of `record` that is one of `leaf_ends`. It blocks.
-fn find_logged_sequence(record: &StoredRecord, leaf_ends: &BTreeSet<(u64, Hash)>) -> Option<u64> {
+/// Returns the last entry of `record` that is one of `leaf_ends`, and whether it has a payload that can expire. It blocks.
+fn inspect_record(record: &StoredRecord, leaf_ends: &BTreeSet<(u64, Hash)>) -> Option<(Option<u64>, bool)> {
     let (segment, mut decoded) = (Segment::parse(record.segment.clone()).ok()?, DecodedSegment::default());
     decoded.decode(&segment).ok()?;
     let entries = (segment.sequences.first..).zip(decoded.get_hashes().iter().copied());
-    entries.filter(|entry| leaf_ends.contains(entry)).map(|(sequence, _)| sequence).max()
+    let has_payload = (decoded.iter_entries())
+        .any(|it| it.payload.get_bytes().is_some() && !it.header.flags.retained && !is_system_type(it.event_type));
+    Some((entries.filter(|entry| leaf_ends.contains(entry)).map(|(sequence, _)| sequence).max(), has_payload))
 }
 
 impl Context {
-    /// Returns the records of `stream` at deleted sequences that were first received before `cutoff`, with their branches.
+    /// Returns the records with payloads at deleted sequences that were first received before `cutoff`, and their branches.
     pub async fn find_expired_copies(
         &self,
         stream: StreamKey,
@@ -43,7 +46,7 @@ impl Context {
         for (branch, sequences) in branches {
             for &run in sequences.intersect(&deleted).get_ranges() {
                 let mut records = self.list_logged_records(stream, branch, run, cutoff).await?;
-                records.retain(|it| deleted.covers(it.range.sequences) && !it.flags.intersects(SummaryFlags::RETAINED));
+                records.retain(|it| deleted.covers(it.range.sequences));
                 copies.extend(records.into_iter().map(|summary| (summary.range, branch)));
             }
         }
@@ -77,18 +80,19 @@ impl Context {
             });
             let leaves = leaves.into_iter().filter(|leaf| leaf.received_at < cutoff);
             let leaf_ends = BTreeSet::from_iter(leaves.map(|leaf| (leaf.sequences.last, leaf.last_hash)));
-            let records = page.records.into_iter().map(move |it| (find_logged_sequence(&it, &leaf_ends), it));
+            let records =
+                page.records.into_iter().map(move |it| (inspect_record(&it, &leaf_ends).unwrap_or_default(), it));
             let records = self.platform.run_blocking(WorkClass::Background, || Vec::from_iter(records)).await;
-            if records.iter().all(|(sequence, _)| sequence.is_none()) {
+            if records.iter().all(|((sequence, _), _)| sequence.is_none()) {
                 break;
             }
-            for (logged_sequence, record) in records {
+            for ((logged_sequence, has_payload), record) in records {
                 if let Some(previous) = previous_record.replace(record.clone())
                     && !self.store.is_ancestor(&previous, &record).await?
                 {
                     ancestors.clear();
                 }
-                ancestors.push(record.get_summary().clone());
+                ancestors.extend(has_payload.then(|| record.get_summary().clone()));
                 if let Some(sequence) = logged_sequence {
                     proven.extend(ancestors.extract_if(.., |it| it.range.sequences.last <= sequence));
                 }

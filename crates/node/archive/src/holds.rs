@@ -106,8 +106,9 @@ impl Context {
         let has_subject = |summary: &Summary| !summary.subjects.is_empty();
         let previous_pose = self.find_last_record(stream, earlier, has_pose).await?;
         let previous_subject = self.find_last_record(stream, earlier, has_subject).await?;
-        // A location counts only across an unbroken chain: from that pose, and for a bridge or a first pose from the genesis.
+        // A location counts only across an unbroken chain: from that pose, and for a bridge or a first location from the genesis.
         let needs_history = previous_subject.is_some()
+            || (first.last_zone.is_empty() && bracketed.iter().any(|part| !part.last_zone.is_empty()))
             || bracketed.iter().any(|part| has_subject(part) || (previous_pose.is_none() && has_pose(part)));
         if needs_history && earlier.last <= MAX_HISTORY_ENTRIES {
             held.headers.insert(earlier);

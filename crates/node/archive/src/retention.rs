@@ -82,7 +82,7 @@ pub(crate) struct StreamPlan {
     pub boundaries: SequenceSet,
     /// The salt runs in which a payload has expired or may expire in this pass.
     pub expiring_runs: SequenceSet,
-    /// The records that repeat deleted entries and that no hold needs, with their branches; see [`crate::expired_copies`].
+    /// The records that repeat deleted payloads and that no hold needs, with their branches; see [`crate::expired_copies`].
     pub copies: BTreeMap<cbb_format::ChainRange, u32>,
     /// Whether a rewrite gives a date to an extent that has none, which needs a confirmed time.
     pub can_date: bool,
@@ -175,8 +175,7 @@ impl StreamPlan {
 
     /// Whether a tombstone can replace the range of `summary`, whatever its records are.
     pub fn can_delete(&self, summary: &Summary, received_at: Timestamp) -> bool {
-        (self.is_unneeded(summary, received_at) && !self.boundaries.overlaps(summary.range.sequences))
-            || self.copies.contains_key(&summary.range)
+        self.is_unneeded(summary, received_at) && !self.boundaries.overlaps(summary.range.sequences)
     }
 
     /// Whether one of [`Self::copies`] lies within `sequences` of `branch`.
@@ -230,6 +229,8 @@ impl StreamPlan {
             let summary = record.get_summary();
             let can_delete = self.can_delete(summary, received_at)
                 && SequenceSet::from_iter([summary.range.sequences]).intersect(proof_sequences).is_empty();
+            // A copy keeps its headers, whose anchors date the end of its expired span.
+            let received_at = if self.copies.contains_key(&summary.range) { Timestamp::MIN } else { received_at };
             let is_finished = |run: &mut Summary| !(can_delete && run.range.is_continued_by(&summary.range));
             output.extend(deleted.take_if(is_finished).map(create_tombstone));
             if can_delete {

@@ -181,3 +181,20 @@ async fn held_window_of_a_revoked_robot_is_not_expired() {
     assert_eq!(list_reasons(&answer), ["cart not_sealed"]);
     assert_eq!(list_reasons(&export_and_verify(&cluster, &selection).await), ["cart not_sealed"]);
 }
+
+#[tokio::test]
+async fn hold_keeps_the_history_before_a_first_zone() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_past_hold_margin(&cluster).await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "start"})).await;
+    let start = Timestamp::now();
+    agent.save_event(json!({"type": "park", "zone": "yard"})).await;
+    agent.finish().await;
+    let selection = format!("{} --zone dock", close_window(&cluster, start, &["cart"]).await);
+    record_with(&cluster, "cart", "", &[json!({"type": "park", "zone": "dock"})]).await;
+    cluster.run(&format!("hold create claim {selection}")).await.assert_success();
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "written_entries").await > 0);
+    assert_eq!(run_query(&cluster, &selection).await["elsewhere"], json!(["cart"]));
+}

@@ -322,15 +322,13 @@ async fn pass_deletes_a_resent_copy_that_the_log_proves_and_keeps_its_fork() {
         held_plan
             .held_sequences
             .insert(chain.stream.chain, SequenceSet::from_iter([cbb_format::SequenceRange::new(40, 199)]));
-        for (plan, deleted_count, first) in [(&held_plan, 0, 40), (&plan, 160, 200), (&plan, 0, 200)] {
+        for (plan, is_rewritten, first) in [(&held_plan, false, 40), (&plan, true, 200), (&plan, false, 200)] {
             let report = archive.apply_retention(plan.clone(), false, |_| ()).await.unwrap();
             archive.release_copies().await.unwrap();
-            let runs = list_runs(&store, &chain, |record| record.get_summary().payload_bytes > 0).await;
-            assert_eq!(
-                (report.expiry.deleted_entries, runs),
-                (deleted_count, vec![(first, 399)]),
-                "is_archived={is_archived}"
-            );
+            assert_eq!(report.expiry.has_deletion(), is_rewritten, "is_archived={is_archived}");
+            assert_eq!(list_runs(&store, &chain, has_payloads).await, [(first, 399)]);
+            // Without its anchors, the copy would make every window up to the fork's next anchor `expired`.
+            assert_eq!(list_runs(&store, &chain, |record| !record.is_tombstone()).await[0], (40, 399));
         }
     }
 }
