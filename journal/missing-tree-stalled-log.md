@@ -13,4 +13,6 @@ export that lacks a proof requests one. Taking it as lost would log months of hi
 continues without the cosignature. A search ignores an unreadable tree if later ones prove all entries, and those were
 received after it, so no witness time gets later.
 
+The test still failed in 3 of 6 runs: the proof for a witness read the last round that it had cosigned. It now uses the next round's frontier.
+
 **Test.** `log_continues_without_the_object_of_its_latest_tree`.

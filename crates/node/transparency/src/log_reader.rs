@@ -80,7 +80,8 @@ impl<'a> LogReader<'a> {
 
     /// Returns the proof that the checkpoint of `new_size` extends that of `old_size`.
     pub async fn prove_consistency(&mut self, old_size: u64, new_size: u64) -> Result<Vec<Hash>, LogError> {
-        self.hash_nodes(list_consistency_nodes(old_size, new_size)?, old_size.saturating_sub(1)).await
+        // The first new entry's round has the old frontier, so no earlier round is read from the archive.
+        self.hash_nodes(list_consistency_nodes(old_size, new_size)?, old_size).await
     }
 
     /// Hashes the nodes of a proof about entry `index`. Those to its left are in the frontier of its
