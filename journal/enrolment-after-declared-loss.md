@@ -7,7 +7,7 @@ returned, its events of that robot were not served.
 
 **Cause.** The store knows streams by robot id, and the enrolment gave a new one.
 
-**Fix.** The returning node finds the new robot by a key, or else by the name, and merges the old one into it: earlier sites, chains in
+**Fix.** The returning node finds the new robot by its name and site, and merges the old one into it: the start of service, chains in
 the order of their registration, keys and findings. If the two share no key and no chain, the old keys are revoked, as by a replacement. It then
 saves the records under the new id on a quorum, with their receipts, and removes its originals. Its superseded state stays until then, so a
 restart repeats the work.
@@ -16,10 +16,12 @@ The first fix moved only a chain that both robots had, because verifiers reject 
 an export takes a later roster if the first one disagrees with the registry. A retired robot with another name for the old chains was rejected
 on paper: `--robot` and holds would miss it, and a key can belong to only one robot.
 
-**Cost.** The Raft command `MergeRobotHistory`. The moved events can be labelled `late_witness`. If a chain or a site is added, new exports of
+**Cost.** The Raft command `MergeRobotHistory`. The moved events can be labelled `late_witness`. If a chain is added, new exports of
 windows before the node's return can be labelled `late_roster`.
 
-A backdated enrolment keeps its time, and its site also applies from the restore on.
+**Still open.** Merging across sites and names was built, and withdrawn after a test by a model. A namesake at another site took over the
+robot and its payloads; entries from before the enrolment left the site whose hold kept them; and a genesis entry with the old name failed
+every query. `known_issue_node_that_was_declared_lost_hides_the_events_of_another_site` shows it. Fixed locations are not merged.
 
-**Test.** The four `node_that_was_declared_lost_returns_the_events_of_*`, and
-`robot_that_was_enrolled_again_takes_over_its_old_sites_chains_keys_and_findings`.
+**Test.** The three `node_that_was_declared_lost_returns_the_events_of_*`, and
+`robot_that_was_enrolled_again_takes_over_its_old_chains_keys_and_findings`.

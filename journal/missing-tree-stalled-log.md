@@ -15,4 +15,7 @@ received after it, so no witness time gets later.
 
 The test still failed in 3 of 6 runs: the proof for a witness read the last round that it had cosigned. It now uses the next round's frontier.
 
+A tester, a model, then found that entries which were archived before their tree stayed unlogged. So only extents that were received over a
+minute before the unreadable tree count as logged; any that were not are late already.
+
 **Test.** `log_continues_without_the_object_of_its_latest_tree`.

@@ -105,8 +105,8 @@ pub enum Command {
     /// Adds the keys that a node had before a restore to its former ones, so that what they signed verifies. An unknown
     /// node is registered as removed. Idempotent.
     RecoverNodeKeys(Box<Node>),
-    /// Adds the earlier sites and chains of a robot that was enrolled again after a restore. Idempotent.
-    MergeRobotHistory { robot: RobotId, site_history: Vec<SiteInterval>, chains: Vec<RobotChain> },
+    /// Adds the earlier service and chains of a robot that was enrolled again after a restore. Idempotent.
+    MergeRobotHistory { robot: RobotId, enrolled_at: i64, chains: Vec<RobotChain> },
 }
 
 impl Command {

@@ -307,7 +307,7 @@ impl Robots {
     pub(crate) fn merge_history(
         &mut self,
         id: RobotId,
-        site_history: &[SiteInterval],
+        enrolled_at: i64,
         chains: &[RobotChain],
     ) -> Result<(), CommandError> {
         let mut robot = self.get_mut(id)?.clone();
@@ -315,7 +315,7 @@ impl Robots {
         {
             return Err(CommandError::already_exists("chain", chain.id));
         }
-        robot.merge_history(site_history, chains);
+        robot.merge_history(enrolled_at, chains);
         validate_length("chain list", robot.chains.len(), MAX_CHAINS_PER_ROBOT)?;
         self.insert(robot);
         Ok(())

@@ -173,8 +173,8 @@ impl ControlState {
             }
             Command::SplitShard { shard } => return self.split_shard(shard).map(Outcome::Shard),
             Command::ObserveZones { site, zones } => self.sites.observe_zones(site, zones),
-            Command::MergeRobotHistory { robot, site_history, chains } => {
-                self.robots.merge_history(robot, &site_history, &chains)
+            Command::MergeRobotHistory { robot, enrolled_at, chains } => {
+                self.robots.merge_history(robot, enrolled_at, &chains)
             }
             Command::RecoverRobots { robots, replica_sets } => self.recover_robots(robots, replica_sets),
             Command::RecoverShard(recovery) => self.recover_shard(*recovery),

@@ -1,4 +1,4 @@
-//! Gives a robot that was enrolled again after a restore the sites, chains and keys that it had under its old id.
+//! Gives a robot that was enrolled again after a restore the chains and keys that it had under its old id.
 
 use cbb_format::RobotId;
 
@@ -7,12 +7,12 @@ use crate::superseded::create_key_command;
 use crate::*;
 
 impl ControlState {
-    /// Returns the robot as which `old` was enrolled again, with one of its keys or else its name.
+    /// Returns the robot as which `old` was enrolled again, with its name, to which its genesis entries are bound. Events
+    /// from before an enrolment are served to and held in the first site, so `old` must have been in no other.
     pub fn find_successor(&self, superseded: &Self, old: &Robot) -> Option<&Robot> {
-        // Without one of its sites, its events would be shown to another.
-        self.convert_site_history(superseded, old)?;
-        let key_owner = old.keys.iter().find_map(|key| self.robots.get_by_public_key(&key.public_key));
-        Some(key_owner.or(self.robots.get_by_name(&old.name)).filter(|robot| robot.id != old.id)?)
+        let robot = self.robots.get_by_name(&old.name).filter(|robot| robot.id != old.id)?;
+        let first_site = robot.site_history.first()?.site;
+        self.convert_site_history(superseded, old)?.iter().all(|it| it.site == first_site).then_some(robot)
     }
 
     /// Returns the id that robot `id` of `superseded` has in this state.
@@ -29,19 +29,13 @@ impl ControlState {
         let is_available = |owner: Option<&std::sync::Arc<Robot>>| owner.is_none_or(|owner| owner.id == successor.id);
         let mut chains = old.chains.clone();
         chains.retain(|chain| is_available(self.robots.get_by_chain(&chain.id)));
-        let (mut site_history, mut merged) = (self.convert_site_history(superseded, old)?, successor.clone());
-        // An enrolment may be backdated, but it follows everything that `old` did before the restore.
-        let restored_at = self.restorations.last().map(|it| it.time).filter(|_| !self.is_being_restored());
-        if let Some(since) = restored_at
-            && let Some(interval) = successor.site_history.iter().rfind(|interval| interval.since <= since)
-            && !site_history.contains(interval)
-        {
-            site_history.push(SiteInterval { since, ..*interval });
-        }
-        merged.merge_history(&site_history, &chains);
-        let merge = Command::MergeRobotHistory { robot: successor.id, site_history, chains };
+        let mut merged = successor.clone();
+        merged.merge_history(old.enrolled_at, &chains);
+        let merge = Command::MergeRobotHistory { robot: successor.id, enrolled_at: old.enrolled_at, chains };
         let mut commands = Vec::from_iter((merged != *successor).then_some(merge));
 
+        // An enrolment may be backdated, but it follows everything that `old` did before the restore.
+        let restored_at = self.restorations.last().map(|it| it.time).filter(|_| !self.is_being_restored());
         let time = successor.enrolled_at.max(restored_at.unwrap_or(i64::MIN));
         let is_replaced = old.enrolled_at < time
             && old.keys.iter().all(|key| successor.get_key(key.id).is_none())
@@ -58,13 +52,12 @@ impl ControlState {
 }
 
 impl Robot {
-    /// Adds `site_history` and `chains`, both in the order of their times.
-    pub(crate) fn merge_history(&mut self, site_history: &[SiteInterval], chains: &[RobotChain]) {
-        self.site_history.retain(|known| site_history.iter().all(|interval| interval.since != known.since));
-        self.site_history.extend(site_history);
-        self.site_history.sort_by_key(|interval| interval.since);
-        self.site_history.dedup_by_key(|interval| interval.site);
-        self.enrolled_at = self.site_history.first().map_or(self.enrolled_at, |first| first.since);
+    /// Starts the robot's service no later than `enrolled_at`, and adds `chains` in the order of their registration.
+    pub(crate) fn merge_history(&mut self, enrolled_at: i64, chains: &[RobotChain]) {
+        self.enrolled_at = self.enrolled_at.min(enrolled_at);
+        if let Some(first) = self.site_history.first_mut() {
+            first.since = first.since.min(enrolled_at);
+        }
         // Any change makes the logged rosters of the robot unusable, so a time alone is not corrected.
         if chains.iter().all(|chain| self.has_chain(chain.id)) {
             return;

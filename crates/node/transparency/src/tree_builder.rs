@@ -39,6 +39,8 @@ const METADATA_PAGE_BYTES: usize = 1 << 20;
 /// Bounds the reads for a robot that changes zones constantly. Its earlier zone intervals share one leaf.
 const MAX_ZONE_INTERVALS_PER_LEAF: usize = 16;
 const MAX_CONCURRENT_READS: usize = 8;
+/// An unreadable tree is taken to list what was received this long before it.
+const MAX_LOG_DELAY_NS: i64 = 60 * cbb_format::NANOSECONDS_PER_SECOND;
 
 /// Keeps one task running for each shard of which this node is the primary, or whose log has stalled.
 pub(crate) async fn supervise_shards(context: Arc<Context>) {
@@ -188,8 +190,11 @@ impl TreeBuilder {
                 return Ok((BTreeMap::new(), get_next_number(history)));
             }
             Err(error @ LogError::Unavailable { .. }) if self.context.is_record_archived(latest.address) => {
-                tracing::error!(%error, "logging the shard's hot entries again");
-                return Ok((self.list_archived_ranges(state), get_next_number(history)));
+                tracing::error!(%error, "logging the shard's recent and hot entries again");
+                return Ok((
+                    self.list_archived_ranges(state, latest.time_ns - MAX_LOG_DELAY_NS).await,
+                    get_next_number(history),
+                ));
             }
             result => result?,
         };
@@ -201,15 +206,22 @@ impl TreeBuilder {
         Ok((tree.streams.iter().filter(is_in_shard).map(copy_row).collect(), tree.last_relog_number))
     }
 
-    /// Returns the archived ranges as logged ones, so that an outage does not make the shard log all of its history
-    /// again. An export that finds no proof of such a range requests one.
-    fn list_archived_ranges(&self, state: &ControlState) -> BTreeMap<StreamKey, StreamLeaves> {
-        let create_row = |status: StreamStatus| {
+    /// Returns the extents from before `received_before` as logged ranges, so that an outage does not make the shard log
+    /// all of its history again. An export that finds no proof of such a range requests one.
+    async fn list_archived_ranges(
+        &self,
+        state: &ControlState,
+        received_before: i64,
+    ) -> BTreeMap<StreamKey, StreamLeaves> {
+        let mut rows = BTreeMap::new();
+        for status in Vec::from_iter(self.iter_streams(state)) {
             let (stream, mut logged) = (status.key, BranchLevels::default());
-            logged.insert_part(&get_held_levels(&status), &self.context.store.get_archived_sequences(&stream));
-            (stream, StreamLeaves { stream, logged, leaves: Vec::new() })
-        };
-        self.iter_streams(state).map(create_row).collect()
+            let extents = self.context.store.list_extents(&stream).await.unwrap_or_default();
+            let summaries = extents.iter().map(|(_, it)| &it.summary).filter(|it| it.received_at < received_before);
+            logged.insert_part(&get_held_levels(&status), &summaries.map(|it| it.range.sequences).collect());
+            rows.insert(stream, StreamLeaves { stream, logged, leaves: Vec::new() });
+        }
+        rows
     }
 
     fn iter_streams(&self, state: &ControlState) -> impl Iterator<Item = StreamStatus> {

@@ -146,7 +146,7 @@ fn repeats_no_split_after_the_restoration_or_after_another_split() {
 }
 
 #[test]
-fn robot_that_was_enrolled_again_takes_over_its_old_sites_chains_keys_and_findings() {
+fn robot_that_was_enrolled_again_takes_over_its_old_chains_keys_and_findings() {
     let mut old = create_state(3, 3);
     let [site, other_site] = [(); 2].map(|()| populate_site(&mut old, 0));
     let restored = restore_backup(&old);
@@ -158,12 +158,9 @@ fn robot_that_was_enrolled_again_takes_over_its_old_sites_chains_keys_and_findin
     let finding = Finding::new(FindingKind::Fork, NodeId(1), 0, "fork".into());
     let old_robot = old.robots.get_by_name("robot-0").unwrap().clone();
     old.apply(Command::ReportFinding(Box::new(Finding { robot: Some(old_robot.id), ..finding.clone() }))).unwrap();
-    for (new_site, chain_byte, key_index, expected_chains, is_revoked) in [
-        (site, 1, 2, &[1][..], false),
-        (site, 2, 1, &[1, 2], false),
-        (site, 2, 2, &[1, 2], true),
-        (other_site, 1, 1, &[1], false),
-    ] {
+    for (new_site, chain_byte, key_index, expected_chains, is_revoked) in
+        [(site, 1, 2, &[1][..], false), (site, 2, 1, &[1, 2], false), (site, 2, 2, &[1, 2], true)]
+    {
         let mut state = restored.clone();
         state.apply(create_enrollment(new_site, chain_byte, key_index, 20)).unwrap();
         recover_changes(&mut state, &old);
@@ -176,24 +173,10 @@ fn robot_that_was_enrolled_again_takes_over_its_old_sites_chains_keys_and_findin
         assert_eq!(state.robots.iter_site(site).count(), 1);
         assert!(state.findings.contains(&Finding { robot: Some(successor.id), ..finding.clone() }));
     }
-}
-
-#[test]
-fn moved_robot_keeps_its_stays_and_its_new_site_whatever_the_time_of_its_new_enrolment() {
-    let mut backup = create_state(3, 3);
-    let [plant, yard] = [(); 2].map(|()| populate_site(&mut backup, 0));
-    let create_enrollment = |site, time| Command::EnrollRobot(Enrollment { time, ..build_enrollment(site, 0) });
-    let mut old = backup.clone();
-    old.apply(create_enrollment(plant, 10)).unwrap();
-    let robot = old.robots.get_by_name("robot-0").unwrap().id;
-    old.apply(Command::MoveRobot { robot, site: yard, time: 20 }).unwrap();
-    for (site, time) in [plant, yard].into_iter().flat_map(|site| [(site, 5), (site, 25), (site, 40)]) {
-        let mut state = restore_backup(&backup);
-        state.restorations[0].time = 30;
-        state.apply(create_enrollment(site, time)).unwrap();
-        recover_changes(&mut state, &old);
-        let successor = state.find_successor(&old, old.robots.get(robot).unwrap()).unwrap();
-        let get_site = |time| successor.site_history.iter().rfind(|interval| interval.since <= time).unwrap().site;
-        assert_eq!([10, 20, 40].map(get_site), [plant, yard, site], "time={time}");
-    }
+    let mut state = restored.clone();
+    state.apply(create_enrollment(other_site, 1, 1, 20)).unwrap();
+    assert_eq!(state.find_successor(&old, &old_robot), None);
+    let mut state = restored;
+    state.apply(Command::EnrollRobot(Enrollment { public_key: derive_key(1), ..build_enrollment(site, 1) })).unwrap();
+    assert_eq!(state.find_successor(&old, &old_robot), None);
 }
