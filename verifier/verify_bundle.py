@@ -2016,6 +2016,7 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
             changed = entry if entry.predecessor is previous else previous
             is_zone_of_site |= previous.zone != entry.zone and changed.time.latest >= arrival
             track, zone = own, entry.zone
+            own.default = max(default, UNKNOWN) if entry.hash in unconfirmed_hashes else default
             is_known = is_zone_of_site and entry.hash not in unconfirmed_hashes
             if not (is_known or is_of_vehicle(entry)) and region.measure_zone(zone) == DISJOINT:
                 zone = ""

@@ -164,6 +164,11 @@ impl<'a> Tracker<'a> {
         self.is_point_linked = false;
     }
 
+    /// Sets the presence that applies while no zone is known.
+    pub fn set_default(&mut self, default: Presence) {
+        self.default = default;
+    }
+
     /// Notes that the last zone can have been replaced.
     pub fn clear_zone(&mut self) {
         (self.zone, self.overlap) = ("", Overlap::Unknown);

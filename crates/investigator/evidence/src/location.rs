@@ -266,7 +266,10 @@ impl<'a> Locator<'a> {
                     let change_time = if branch.follows_predecessor(index) { time } else { previous_time };
                     zone != entry.zone() && change_time.latest >= arrival
                 });
-                let is_outdated = (!is_zone_of_site || (is_strict && unconfirmed.contains(entry.header().sequence)))
+                let is_unconfirmed = is_strict && unconfirmed.contains(entry.header().sequence);
+                // A robot that has named a zone can have left its registered location.
+                own.set_default(if is_unconfirmed { default.max(Presence::Unknown) } else { default });
+                let is_outdated = (!is_zone_of_site || is_unconfirmed)
                     && get_vehicle(entry).is_none()
                     && region.excludes_zone(entry.zone());
                 let tracker = match get_vehicle(entry) {

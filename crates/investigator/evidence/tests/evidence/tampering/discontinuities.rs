@@ -203,7 +203,14 @@ fn evaluate_recoveries() -> Answer {
             }
         })
     };
+    let register = |mut robot: Robot| {
+        let location = cbb_evidence::FixedLocation { since: crate::START, zone: "office".into(), point: None };
+        robot.record.fixed_locations.push(location);
+        robot
+    };
     let robots = [
+        register(create("registered", Some("office"), [None; 2], Some(15_000))),
+        register(create("registered-confirmed", Some("office"), [None; 2], Some(4000))),
         create("confirmed", Some("office"), [None; 2], Some(4000)),
         create("lost-pose", None, [Some(65), None], None),
         create("new-pose", None, [Some(65); 2], None),
@@ -224,12 +231,15 @@ fn evaluate_recoveries() -> Answer {
 #[test]
 fn state_from_before_an_unclean_restart_is_unknown() {
     let summary = evaluate_recoveries().get_summary().clone();
-    assert_eq!(summary.elsewhere, ["confirmed", "later-restart", "new-pose", "unconfirmed-with-pose"]);
-    assert_eq!(summary.unlocated, ["lost-pose", "unconfirmed"]);
+    assert_eq!(
+        summary.elsewhere,
+        ["confirmed", "later-restart", "new-pose", "registered-confirmed", "unconfirmed-with-pose"]
+    );
+    assert_eq!(summary.unlocated, ["lost-pose", "registered", "unconfirmed"]);
     let findings = Vec::from_iter(summary.findings.iter().map(|finding| (&*finding.robot, finding.kind)));
     assert_eq!(
         findings,
-        ["lost-pose", "selected-zone", "unconfirmed"].map(|it| (it, FindingKind::RetainedUnconfirmed))
+        ["lost-pose", "registered", "selected-zone", "unconfirmed"].map(|it| (it, FindingKind::RetainedUnconfirmed))
     );
 }
 
