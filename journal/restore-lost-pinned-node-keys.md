@@ -1,4 +1,4 @@
-# A robot could not upload after a restore that lost the keys it pins
+# A robot cannot upload after a restore that lost the keys it pins
 
 **Found by.** An independent test of the operator's tools, by a model.
 
@@ -7,10 +7,9 @@ the robot, but it refused every restored node.
 
 **Cause.** A robot pins its replicas' keys. Their private halves were only in the lost identity files.
 
-**Fix.** Each node writes its keys to the archive, and `cbb restore` reads those that the backup lacks. They are also masked
-with the first API authority's key, so a data disk and the archive together still reveal none. The cost: whoever has a node's
-identity file and its control state, and can read the archive, can read every node's key, also after a rotation. Two options
-were rejected. Robots that pin former keys would trust a leaked one, and a new field of the control state would need a third
-version of its format. Without an archive the robot must be enrolled again in any case.
+**Fix.** None. cabca3b0 wrote each node's keys to the archive, and the robot uploaded. That was undone: whoever controlled
+one node could read every node's key, also after a rotation, and so sign the others' audit entries and beacons. Robots that
+pin former keys would trust a leaked one. The rotation asks for a new backup, which prevents this, and the robot's spool can
+be salvaged.
 
-**Test.** `robot_that_pins_only_later_node_keys_uploads_after_a_total_loss`.
+**Test.** `known_issue_robot_that_pins_only_later_node_keys_uploads_after_a_total_loss`.

@@ -18,7 +18,6 @@ use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::archived_keys::{derive_public_key, read_key_seed};
 use super::archived_state::{ArchivedState, list_copies, read_latest_copy};
 use crate::config::NodeConfig;
 use crate::identity::list_seeds;
@@ -82,6 +81,10 @@ impl Rpc for ReadKeys {
     const METHOD: &'static str = "operations.read_keys";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = Result<NodeKeys, String>;
+}
+
+fn derive_public_key(seed: &Hash) -> PublicKey {
+    cbb_format::SigningKey::from_seed(seed.0).get_public_key()
 }
 
 impl NodeKeys {
@@ -148,7 +151,7 @@ impl Backup {
     }
 
     /// Takes the latest intact control state from the archive that `config` names, if it is later
-    /// than the backup's, and the later keys. Returns the paths of the later copies that are damaged.
+    /// than the backup's. Returns the paths of the later copies that are damaged.
     pub async fn update_from_archive(
         &mut self,
         platform: &Platform,
@@ -169,7 +172,7 @@ impl Backup {
         if let Some(copy) = latest.filter(|copy| get_position(&copy.state) > get_position(&self.state)) {
             self.replace_state(copy);
         }
-        self.update_keys(&objects).await?;
+        self.update_keys()?;
         let reserved_number = &mut self.state.state_archive.reserved_number;
         *reserved_number = copies.last().map_or(0, |(number, _)| *number).max(*reserved_number);
         Ok(damaged_paths)
@@ -186,17 +189,13 @@ impl Backup {
         (self.time, self.state) = (time, state);
     }
 
-    /// Adds the members' keys that only the archive has. A member that then lacks a valid key gets a new one.
-    async fn update_keys(&mut self, objects: &EncryptedObjects) -> Result<(), BackupError> {
+    /// Gives a new key to each member that lacks a valid one. The archive has no node's key.
+    fn update_keys(&mut self) -> Result<(), BackupError> {
         // Each machine must derive the same new keys.
         let secret = postcard::to_stdvec(&self.keys).expect("serialization to a Vec cannot fail");
         for member in self.state.nodes.clone().iter_members() {
             let keys = self.keys.remove(&member.id);
             let mut seeds = keys.map_or_else(Vec::new, |keys| [vec![keys.key_seed], keys.other_key_seeds].concat());
-            let known_keys = Vec::from_iter(seeds.iter().map(derive_public_key));
-            for key in member.iter_keys().filter(|key| !known_keys.contains(&key.public_key)) {
-                seeds.extend(read_key_seed(objects, &key.public_key, &self.authority).await?);
-            }
             let valid_keys = cbb_consensus::get_contact(member).public_keys;
             let key_seed = match seeds.iter().position(|seed| valid_keys.contains(&derive_public_key(seed))) {
                 Some(index) => seeds.remove(index),

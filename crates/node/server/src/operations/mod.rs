@@ -1,6 +1,5 @@
 //! What operators do to nodes: health checks, key rotation, backup and restore.
 
-mod archived_keys;
 pub(crate) mod archived_state;
 pub mod backup;
 pub mod health;
@@ -23,7 +22,6 @@ pub(crate) fn start(node: &Arc<Node>) {
     archived_state::start(node);
     if node.history.archive.is_shared() {
         node.tasks.spawn(archived_state::archive_changes(Arc::downgrade(node)));
-        node.tasks.spawn(archived_keys::archive_keys(Arc::downgrade(node)));
     }
     node.tasks.spawn(load_measurement::report_loads(node.control.clone(), node.store.clone(), node.replica.clone()));
 }
