@@ -13,3 +13,5 @@ restarted `headerId` clears. An equal whole second is checked once the clock has
 that stamps an order long before it sends it makes that time incomplete.
 
 **Test.** `reports_a_state_that_is_later_than_the_vehicles_earlier_ones`.
+
+A further test showed that an order which was repeated unchanged counted as late (`repeated_order_is_no_delay`).

@@ -13,3 +13,5 @@ possible rank came first, and made a search of 1.5 million forked entries take 3
 time up to which the replicas scanned; otherwise the scan is repeated with more candidates.
 
 **Test.** `forked_entries_without_an_estimate_are_ranked_by_their_intervals`.
+
+A further test showed that the last by sequence omit a shorter, newer branch, so the first or last by receipt are evaluated too.

@@ -1,6 +1,6 @@
 //! A replica's side of a search: skips blocks by their summaries, and decodes the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,13 +65,18 @@ impl BestMatches {
         self.matches.extend(matches);
         // Two replicas can estimate slightly different times for one entry.
         self.matches.sort_unstable_by_key(|found| (found.stream, found.sequence, found.time));
-        self.matches.dedup_by_key(|found| (found.stream, found.sequence));
+        self.matches.dedup_by_key(|found| (found.stream, found.sequence, found.is_undated.then_some(found.time)));
         let quota = self.limit + EXTRA_UNDATED_MATCHES;
-        let kept = BTreeMap::from_iter(self.list_undated_sequences().into_iter().map(|(stream, sequences)| {
-            let start = if self.is_newest_first { sequences.len().saturating_sub(quota) } else { 0 };
-            (stream, sequences[start]..=sequences[sequences.len().min(start + quota) - 1])
-        }));
-        self.matches.retain(|found| !found.is_undated || kept[&found.stream].contains(&found.sequence));
+        let mut kept = BTreeSet::new();
+        for mut group in self.group_undated_matches().into_values() {
+            // Sequences order the matches of one branch, and receipts usually order the branches.
+            for _ in 0..2 {
+                let start = if self.is_newest_first { group.len().saturating_sub(quota) } else { 0 };
+                kept.extend(group.iter().copied().skip(start).take(quota));
+                group.sort_unstable();
+            }
+        }
+        self.matches.retain(|found| !found.is_undated || kept.contains(found));
         // Each block has its own error, which must not put an entry before its predecessor.
         let is_same_chain =
             |left: &Match, right: &Match| left.stream == right.stream && !left.is_forked && !right.is_forked;
@@ -94,24 +99,22 @@ impl BestMatches {
         self.matches.retain(|found| !found.is_ranked() || ranks.next() < Some(self.limit));
     }
 
-    fn list_undated_sequences(&self) -> BTreeMap<StreamKey, Vec<u64>> {
-        let mut sequences = BTreeMap::<_, Vec<_>>::new();
+    fn group_undated_matches(&self) -> BTreeMap<StreamKey, Vec<Match>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
         for found in self.matches.iter().filter(|found| found.is_undated) {
-            sequences.entry(found.stream).or_default().push(found.sequence);
+            groups.entry(found.stream).or_default().push(*found);
         }
-        sequences
+        groups
     }
 
     /// Returns each group of matches from which further ones can have been dropped, with the times that it is complete for.
     pub(crate) fn list_truncated_groups(&self) -> Vec<(Vec<Match>, Window)> {
         let all_time = Window { from: i64::MIN, to: i64::MAX };
-        let select =
-            |is_member: &dyn Fn(&Match) -> bool| Vec::from_iter(self.matches.iter().copied().filter(is_member));
-        let ranked = self.get_worst_match().map(|_| (select(&Match::is_ranked), self.narrow(all_time)));
-        let full =
-            self.list_undated_sequences().into_iter().filter(|(_, it)| it.len() >= self.limit + EXTRA_UNDATED_MATCHES);
-        let undated = full.map(|(stream, _)| (select(&|found| found.is_undated && found.stream == stream), all_time));
-        ranked.into_iter().chain(undated).collect()
+        let ranked = self.matches.iter().copied().filter(Match::is_ranked);
+        let ranked = self.get_worst_match().map(|_| (ranked.collect(), self.narrow(all_time)));
+        let undated =
+            self.group_undated_matches().into_values().filter(|it| it.len() >= self.limit + EXTRA_UNDATED_MATCHES);
+        ranked.into_iter().chain(undated.map(|group| (group, all_time))).collect()
     }
 
     /// Returns the ranked match that a further one would replace, if there are `limit` of them.
@@ -520,5 +523,14 @@ mod tests {
         };
         assert_eq!([find_best(false, false), find_best(true, false)], [1, 4]);
         assert_eq!([find_best(false, true), find_best(true, true)], [2, 3]);
+    }
+
+    #[test]
+    fn keeps_the_last_received_undated_match_of_a_shorter_branch() {
+        let stream = cbb_storage::testing::TestChain::new(0).stream;
+        let create = |sequence, time| Match { time, stream, sequence, is_forked: true, is_undated: true };
+        let mut best = BestMatches { matches: Vec::new(), limit: 1, is_newest_first: true };
+        best.add((0..9000).map(|sequence| create(sequence, 1)).chain([create(5, 2)]));
+        assert!(best.matches.iter().any(|found| found.sequence == 5) && best.matches.len() < 3000);
     }
 }

@@ -60,6 +60,7 @@ impl Session {
             is_spool_stalled: false,
             is_loss_file_stalled: false,
             stalled_entry_count: None,
+            next_loss_flush_time: Instant::now(),
             backlog_time: None,
         };
         let buffer = vec![0; READ_BUFFER_BYTES];
@@ -134,6 +135,8 @@ struct RequestExecutor {
     is_loss_file_stalled: bool,
     /// The number of durable entries when the flush of a loss last timed out.
     stalled_entry_count: Option<u64>,
+    /// A slow flush makes the next input late. Waiting for that loss too would repeat without end.
+    next_loss_flush_time: Instant,
     /// The monotonic time of the last event, if the client can have queued further ones.
     backlog_time: Option<u64>,
 }
@@ -206,9 +209,15 @@ impl RequestExecutor {
     /// A stall is waited for only once.
     async fn flush_losses(&mut self) {
         let count_durable_entries = || self.robot.get_status().durable_entry_count;
-        if self.stalled_entry_count.is_none_or(|count| count != count_durable_entries()) {
+        let start = Instant::now();
+        if start >= self.next_loss_flush_time
+            && self.stalled_entry_count.is_none_or(|count| count != count_durable_entries())
+        {
             let result = tokio::time::timeout(WRITE_STALL_TIMEOUT, self.robot.flush()).await;
             self.stalled_entry_count = result.is_err().then(count_durable_entries);
+            if start.elapsed() > cbb_client::MAX_EVENT_DELAY / 2 {
+                self.next_loss_flush_time = Instant::now() + WRITE_STALL_TIMEOUT;
+            }
         }
     }
 

@@ -120,7 +120,9 @@ impl Continuity {
     /// vehicle's clock looks the same, so the message is not dated back.
     pub fn check_timestamp(&mut self, name: &str, timestamp: Timestamp, arrival: Instant, sink: &mut dyn EventSink) {
         let clock = self.clocks.entry(name.into()).or_insert_with(|| TopicClock::new(timestamp, arrival));
-        if let Some(expected_arrival) = clock.detect_delay(timestamp, arrival) {
+        // A master control repeats an unconfirmed command unchanged.
+        let is_repeated = matches!(name, "order" | "instantActions") && clock.timestamp == timestamp;
+        if !is_repeated && let Some(expected_arrival) = clock.detect_delay(timestamp, arrival) {
             sink.report_loss(0, expected_arrival);
         }
     }

@@ -11,7 +11,7 @@ const MAX_DELAY_DURATION: Duration = Duration::from_secs(30);
 const MAX_CLOCK_RATE_RATIO: f64 = 1.001;
 
 pub(super) struct TopicClock {
-    timestamp: Timestamp,
+    pub timestamp: Timestamp,
     /// When the message of `timestamp` would have arrived with the least delay seen.
     expected_arrival: Instant,
     /// Since when every message has been late.

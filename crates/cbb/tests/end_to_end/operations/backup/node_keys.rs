@@ -1,6 +1,5 @@
 //! Restores and rollbacks to a time before a change of the nodes' keys.
 
-
 use jiff::Timestamp;
 use serde_json::Value;
 

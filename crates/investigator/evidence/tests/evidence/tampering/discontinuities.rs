@@ -204,7 +204,7 @@ fn evaluate_recoveries() -> Answer {
         })
     };
     let register = |mut robot: Robot| {
-        let location = cbb_evidence::FixedLocation { since: crate::START, zone: "office".into(), point: None };
+        let location = cbb_control_state::FixedLocation { since: crate::START, zone: "office".into(), point: None };
         robot.record.fixed_locations.push(location);
         robot
     };
