@@ -25,3 +25,7 @@ has an estimate, but the log does not bind a seal inside a run, so the holder of
 **Tests.** `later_receipts_of_a_resend_change_no_interval`, `receipt_limits_the_interval_that_a_stalled_anchor_gives`,
 `end_of_the_loaded_run_changes_no_interval_while_an_anchor_is_missing`, the vector `anchor-sources`, and
 `known_issue_later_receipts_change_an_unanchored_interval`.
+
+**Keeping the anchor was tried.** Retention kept the headers of the record with the last anchor before its cutoff, if a restart without a shutdown came before the
+next anchor. With no robot exempt from the comparison of counts, extended seeds 30000 and 30019 failed with and without it, and 30003 and 30013 only with it.
+Those were not traced, and the two builds had other differences. It also keeps headers past their rule, so it was removed.

@@ -147,33 +147,58 @@ impl Investigator {
         let exempt_robots = self.truth.lock().route_dependent_robots.clone();
         for route in Route::ALL {
             (question.route, question.nonce) = (route, question.nonce + 1);
-            let reply = self.fetch_reply(question).await?;
-            let mut listing =
-                self.read_reply(reply, question.nonce).map_err(|error| Failure::Violation(error.to_string()))?;
+            let listing = self.fetch_listing(question).await?;
             AnswerCheck { truth: &self.truth.lock(), question, listing: &listing, asked_at, robot_count }
                 .find_violation()
                 .map_err(Failure::Violation)?;
-            listing.remove_robots(&exempt_robots);
             if let Some((source, first)) = expected
-                && let Some(difference) = first.find_difference(&listing)
+                && let Some(difference) = first.find_unexplained_difference(&listing, &exempt_robots)
             {
                 return Err(Failure::Violation(format!("routes: {source} and {route:?} {difference}")));
             }
             expected.get_or_insert((format!("{stage:?} {route:?}"), listing));
         }
         let (_, listing) = expected.as_ref().expect("a route has answered");
+        self.compare_searches(question.clone(), listing, &exempt_robots).await
+    }
+
+    /// Compares the search and the count of `question` with each other and with `listing`, for all but `exempt_robots`.
+    async fn compare_searches(
+        &self,
+        mut question: Question,
+        listing: &Listing,
+        exempt_robots: &BTreeSet<String>,
+    ) -> Result<(), Failure> {
+        let SelectionRequest { zones, near, robots, .. } = question.request.selection.clone();
+        let is_compared = |robot: &String| !exempt_robots.contains(robot);
+        if !exempt_robots.is_empty() {
+            for is_count in [false, true] {
+                self.check_search(&question, is_count).await?;
+            }
+            let names = (0..self.robot_count).map(format_robot_name).filter(is_compared);
+            question.request.selection.robots = names.filter(|name| accepts_name(&robots, name)).collect();
+            if question.request.selection.robots.is_empty() {
+                return Ok(());
+            }
+        }
+        let question = &question;
         let (search, count) = (self.check_search(question, false).await?, self.check_search(question, true).await?);
+        let counts = (count.total_count, search.events.len() as u64);
+        require(search.truncated || counts.0 == Some(counts.1), || {
+            format!("routes: the count and the search have {counts:?} events")
+        })?;
         self.truth.lock().count("comparisons of routes", 1);
-        let SelectionRequest { zones, near, robots, .. } = &question.request.selection;
         // A query selects by robot where a search selects by event, and also lists events about its robots.
-        if zones.is_empty() && near.is_none() && robots.is_empty() && exempt_robots.is_empty() {
-            let results = BTreeSet::from_iter(listing.events.iter().filter(|it| !it.is_context).map(|it| it.hash));
+        if zones.is_empty() && near.is_none() && robots.is_empty() {
+            let results = BTreeSet::from_iter(
+                listing.events.iter().filter(|it| !it.is_context && is_compared(&it.robot)).map(|it| it.hash),
+            );
             let counts = (count.total_count, results.len() as u64);
             require(counts.0 == Some(counts.1), || format!("routes: the count and the query have {counts:?} events"))?;
             require(search.truncated || parse_hashes(&search) == results, || {
                 format!("routes: the search lists {} events, and the query {}", search.events.len(), results.len())
             })?;
-            let spans = listing.summary.incomplete.iter();
+            let spans = listing.summary.incomplete.iter().filter(|span| is_compared(&span.robot));
             let named = BTreeSet::from_iter(spans.clone().map(|span| &span.robot));
             // An expired payload hides no match of a search by headers. `check_search` finds an unnamed expired header.
             let required = BTreeSet::from_iter(spans.filter(|it| it.reason != Reason::Expired).map(|it| &it.robot));
@@ -184,10 +209,12 @@ impl Investigator {
                 })?;
             }
         }
-        let counts = (count.total_count, search.events.len() as u64);
-        require(search.truncated || !exempt_robots.is_empty() || counts.0 == Some(counts.1), || {
-            format!("routes: the count and the search have {counts:?} events")
-        })
+        Ok(())
+    }
+
+    async fn fetch_listing(&self, question: &Question) -> Result<Listing, Failure> {
+        let reply = self.fetch_reply(question).await?;
+        self.read_reply(reply, question.nonce).map_err(|error| Failure::Violation(error.to_string()))
     }
 
     /// A search has only events that happened, and lacks none of a robot that it does not name. A count is within those bounds.

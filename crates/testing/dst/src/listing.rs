@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer};
 
 pub type ReadError = Box<dyn Error>;
 
+#[derive(Clone)]
 pub struct ListedEvent {
     pub robot: String,
     pub sequence: u64,
@@ -22,7 +23,7 @@ pub struct ListedEvent {
     pub payload: Option<Vec<u8>>,
 }
 
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct MissingSpan {
     pub robot: String,
     pub reason: Reason,
@@ -33,7 +34,7 @@ pub struct MissingSpan {
 }
 
 /// The fields of the JSON summary that the checks use.
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Summary {
     #[serde(deserialize_with = "deserialize_time")]
     pub from: i64,
@@ -47,6 +48,7 @@ pub struct Summary {
     pub fork_absence_confirmed: bool,
 }
 
+#[derive(Clone)]
 pub struct Listing {
     pub summary: Summary,
     /// In the listed order, without the `cbb.*` entries.
@@ -85,16 +87,29 @@ pub fn list_unanchored_robots(body: &[u8]) -> Result<BTreeSet<String>, ReadError
 }
 
 impl Listing {
-    /// Removes `robots`, and what depends on their events: the context and the order.
-    pub fn remove_robots(&mut self, robots: &BTreeSet<String>) {
-        if robots.is_empty() {
-            return;
+    /// Describes the first difference that the receipts of `exempt_robots` do not explain. Those decide `latest` in a boot
+    /// without an anchor, and so the ends of that robot's spans, and whether such an event is in the window.
+    pub fn find_unexplained_difference(&self, other: &Self, exempt_robots: &BTreeSet<String>) -> Option<String> {
+        let is_exempt = |event: &ListedEvent| exempt_robots.contains(&event.robot);
+        let [own_events, other_events] = [self, other].map(|listing| {
+            BTreeSet::from_iter(listing.events.iter().filter(|it| is_exempt(it)).map(|it| (it.hash, it.is_context)))
+        });
+        let mut listings = [self.clone(), other.clone()];
+        for (listing, opposite) in listings.iter_mut().zip([other, self]) {
+            let Summary { covered, selected, elsewhere, unlocated, incomplete, .. } = &mut listing.summary;
+            for names in [covered, selected, elsewhere, unlocated] {
+                names.retain(|name| !exempt_robots.contains(name));
+            }
+            incomplete.retain(|span| !exempt_robots.contains(&span.robot));
+            listing.events.iter_mut().filter(|it| is_exempt(it)).for_each(|event| event.latest = i64::MAX);
+            if own_events != other_events {
+                // An event that only one answer lists brings its causes with it, and they delay their effects in the order.
+                let hashes = BTreeSet::from_iter(opposite.events.iter().map(|event| event.hash));
+                listing.events.retain(|it| !is_exempt(it) && (!it.is_context || hashes.contains(&it.hash)));
+                listing.events.sort_by_key(|event| event.hash);
+            }
         }
-        let Summary { covered, selected, elsewhere, unlocated, incomplete, .. } = &mut self.summary;
-        [covered, selected, elsewhere, unlocated].into_iter().for_each(|names| names.retain(|it| !robots.contains(it)));
-        incomplete.retain(|span| !robots.contains(&span.robot));
-        self.events.retain(|event| !event.is_context && self.summary.selected.contains(&event.robot));
-        self.events.sort_by_key(|event| event.hash);
+        listings[0].find_difference(&listings[1])
     }
 
     /// Describes the first difference in the coverage, or in the events, their order and their intervals.
