@@ -9,6 +9,7 @@ use cbb_causality::{ClockPolicy, Interval, RECEIPT_DELAY_NS, Window, estimate_su
 use cbb_control_state::Robot;
 use cbb_format::{
     DecodedSegment, Entry, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
+    TimeInterval,
 };
 use cbb_platform::WorkClass;
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
@@ -447,7 +448,11 @@ impl Candidates {
         // The record of a forked stream can be on another branch than the block.
         let (block, mut last_time, span) = if self.filter.is_forked {
             let span = Interval::new(i64::MIN, record.received_at.saturating_add(RECEIPT_DELAY_NS));
-            (record, record.time_estimate.map_or(span, |it| policy.convert_seal_estimate(it.into())), span)
+            // A seal has the robot's best anchor, and a query uses the adjacent ones, which can be this much slower.
+            let widen = |it: TimeInterval| {
+                Interval::new(it.earliest.saturating_sub(RECEIPT_DELAY_NS), it.latest.saturating_add(RECEIPT_DELAY_NS))
+            };
+            (record, record.time_estimate.map_or(span, widen), span)
         } else {
             (&self.block, self.times[1], Interval::new(self.times[0].earliest, self.times[1].latest))
         };
@@ -456,7 +461,12 @@ impl Candidates {
             last_time.latest = i64::MAX;
         }
         let [from, to] = [block.last.monotonic_time, monotonic_time].map(to_signed_time);
-        let Interval { earliest, latest } = policy.carry(last_time, from, to);
+        let Interval { mut earliest, mut latest } = policy.carry(last_time, from, to);
+        // Nor does it carry back a bound that the last entry has only from its successor.
+        if boot == block.first.boot && !self.filter.is_forked {
+            let carried = policy.carry(self.times[0], to_signed_time(block.first.monotonic_time), to);
+            (earliest, latest) = (earliest.min(carried.earliest), latest.max(carried.latest));
+        }
         // The anchors next to the entry can be slower than those next to the block's end.
         let carried_anchors = block.anchors.iter().map(|anchor| policy.carry_round_trip(anchor, to));
         let margin = carried_anchors.map(|it| it.latest.saturating_sub(it.earliest)).max().unwrap_or(0);
@@ -486,6 +496,26 @@ mod tests {
             [0, 1].map(|it| policy.carry_round_trip(&candidates.block.anchors[it], monotonic_time as i64));
         let (expected, actual) =
             (before.intersect(after), candidates.estimate_time(&candidates.block, 0, monotonic_time));
+        assert_eq!(actual.intersect(expected), expected);
+
+        let forked = Candidates { filter: StreamFilter { is_forked: true, ..candidates.filter }, ..candidates };
+        let mut record = chain.build_record(100, 100).get_summary().clone();
+        record.time_estimate = Some(TimeInterval { earliest: chain.get_time(100), latest: chain.get_time(100) });
+        assert_eq!(forked.estimate_time(&record, 0, monotonic_time).intersect(expected), expected);
+    }
+
+    #[test]
+    fn bound_that_only_the_end_of_a_block_has_narrows_no_earlier_entry() {
+        let chain = cbb_storage::testing::TestChain::generate(1, 50);
+        let block = Summary { received_at: i64::MAX, ..chain.build_record(1, 49).get_summary().clone() };
+        let (policy, window) = (ClockPolicy::new(0, 0), Window { from: 0, to: i64::MAX });
+        let filter = StreamFilter { stream: chain.stream, is_forked: false, filter: Arc::default(), window, policy };
+        let create_interval =
+            |sequence, width| Interval::new(chain.get_time(sequence), chain.get_time(sequence) + width);
+        let times = [create_interval(1, 200_000_000), create_interval(49, 1_000_000)];
+        let candidates = Candidates { filter, records: None, sequences: block.range.sequences, block, times };
+        let actual = candidates.estimate_time(&candidates.block, 0, chain.entries[10].header.monotonic_time);
+        let expected = create_interval(10, 200_000_000);
         assert_eq!(actual.intersect(expected), expected);
     }
 
