@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cbb_causality::EventRegion;
-use cbb_format::json::{decode_json_text, replace_non_finite_numbers};
+use cbb_format::json::{can_have_fields, decode_json_text, replace_non_finite_numbers};
 use cbb_format::system::is_system_type;
 use cbb_format::{NameHash, Pose, Summary, SummaryFlags};
 use memchr::memmem;
@@ -69,6 +69,9 @@ impl EventFilter {
         }
         if self.fields.is_empty() {
             return true;
+        }
+        if !can_have_fields(payload) {
+            return false;
         }
         // Without an escape in the payload, a key appears literally, so most payloads need no parse.
         let is_present = |key: &String| key.parse::<usize>().is_ok() || contains(key);

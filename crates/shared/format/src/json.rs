@@ -2,9 +2,18 @@
 
 use std::borrow::Cow;
 
+fn strip_byte_order_mark(payload: &[u8]) -> &[u8] {
+    payload.strip_prefix("\u{feff}".as_bytes()).unwrap_or(payload)
+}
+
+/// Returns whether `payload` starts like a JSON object or array, without decoding it.
+pub fn can_have_fields(payload: &[u8]) -> bool {
+    matches!(strip_byte_order_mark(payload).trim_ascii_start(), [b'{' | b'[', ..])
+}
+
 /// Returns the text of a JSON `payload`, without a byte order mark or a C string's terminator.
 pub fn decode_json_text(payload: &[u8]) -> Cow<'_, str> {
-    let payload = payload.strip_prefix("\u{feff}".as_bytes()).unwrap_or(payload);
+    let payload = strip_byte_order_mark(payload);
     let payload = &payload[..payload.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)];
     str::from_utf8(payload).map_or_else(|_| String::from_utf8_lossy(payload), Cow::from)
 }
