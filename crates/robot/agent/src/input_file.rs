@@ -27,6 +27,7 @@ impl InputFile {
     }
 
     /// Returns the monotonic time from which each input is missing, for an agent that starts at `start_time`.
+    /// After a reboot, every input is new.
     pub(crate) fn read_end_times(&self, start_time: u64) -> HashMap<String, u64> {
         let contents = std::fs::read(&self.path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
         let Contents { clock_id, end_times } = contents.unwrap_or_else(|error| {
@@ -35,10 +36,13 @@ impl InputFile {
             }
             Contents::default()
         });
-        let has_same_clock = clock_id.is_some() && clock_id == self.clock_id;
+        let has_same_clock = clock_id.as_ref().zip(self.clock_id.as_ref()).map(|(stored, current)| stored == current);
+        if has_same_clock == Some(false) {
+            // A loss since the reboot would start at the preceding entry, and include the time without power.
+            return HashMap::new();
+        }
         // An input that is still open ended in a crash, whose span is an unclean restart.
-        // After a reboot, events can have happened since the clock's start, and none while the machine was off.
-        let convert_time = |end_time: Option<u64>| if has_same_clock { end_time.unwrap_or(start_time) } else { 0 };
+        let convert_time = |end_time: Option<u64>| has_same_clock.and(end_time).unwrap_or(start_time);
         end_times.into_iter().map(|(name, end_time)| (name, convert_time(end_time))).collect()
     }
 
@@ -56,15 +60,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn dates_the_end_of_an_input_across_a_crash_and_a_reboot() {
+    fn dates_the_end_of_an_input_across_a_crash_but_not_a_reboot() {
         let directory = tempfile::tempdir().unwrap();
         let open_file =
             |clock_id: &str| InputFile { clock_id: Some(clock_id.into()), ..InputFile::new(directory.path()) };
         assert!(open_file("first").read_end_times(90).is_empty());
         open_file("first").write_end_times([("closed".into(), Some(40)), ("open".into(), None)].into());
-        for (clock_id, expected) in [("first", [40, 90]), ("second", [0, 0])] {
-            let end_times = open_file(clock_id).read_end_times(90);
-            assert_eq!([end_times["closed"], end_times["open"]], expected, "clock_id={clock_id}");
-        }
+        assert_eq!(open_file("first").read_end_times(90), [("closed".into(), 40), ("open".into(), 90)].into());
+        assert_eq!(open_file("second").read_end_times(90), HashMap::new());
+        let file_without_clock_id = InputFile { clock_id: None, ..open_file("") };
+        assert_eq!(file_without_clock_id.read_end_times(90)["closed"], 90);
     }
 }

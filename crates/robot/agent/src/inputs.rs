@@ -32,6 +32,10 @@ struct Inputs {
 }
 
 impl Inputs {
+    fn is_empty(&self) -> bool {
+        self.statuses.is_empty() && self.earlier_end_times.is_empty()
+    }
+
     /// Returns the end time of each input, or `None` if it is open. At the limit, the oldest are omitted.
     fn list_end_times(&self) -> HashMap<String, Option<u64>> {
         let mut earlier = Vec::from_iter(self.earlier_end_times.iter().map(|(name, &time)| (name.clone(), Some(time))));
@@ -75,6 +79,10 @@ impl InputTable {
                 file.write_end_times(end_times);
             }
         });
+        if !table.inputs.lock().is_empty() {
+            // The end time of an input that was open at a crash is this run's start, also for later runs.
+            table.start_write();
+        }
         table
     }
 
@@ -88,7 +96,7 @@ impl InputTable {
 
     /// Waits at most [`STOP_TIMEOUT`] until the next run can read this run's inputs.
     pub async fn flush(&self) {
-        if !self.inputs.lock().statuses.is_empty() {
+        if !self.inputs.lock().is_empty() {
             let _ = tokio::time::timeout(STOP_TIMEOUT, self.start_write()).await;
         }
     }

@@ -376,24 +376,18 @@ async fn stays_covered_when_a_replaced_connection_of_an_input_breaks() {
 #[tokio::test]
 async fn names_the_span_until_an_input_of_an_earlier_run_is_open_again() {
     let cluster = start_cluster_with_cart().await;
-    let get_covered_time = async || {
-        wait_for_reasons(&cluster, &[]).await;
-        let time = Timestamp::now();
-        wait_for_reasons(&cluster, &[]).await;
-        time
-    };
     let mut agent = start_socket_agent(&cluster).await;
     let recorder = open_input(&cluster);
-    let open_time = get_covered_time().await;
+    let open_time = get_covered_time(&cluster).await;
     // The span of a loss starts at the preceding entry.
-    get_covered_time().await;
+    get_covered_time(&cluster).await;
     recorder.execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
     drop(recorder);
-    let mut closed_times = vec![get_covered_time().await];
+    let mut closed_times = vec![get_covered_time(&cluster).await];
     for _ in 0..2 {
         stop_socket_agent(agent).await;
         agent = start_socket_agent(&cluster).await;
-        closed_times.push(get_covered_time().await);
+        closed_times.push(get_covered_time(&cluster).await);
     }
     open_input(&cluster).execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
     wait_for_reasons(&cluster, &[]).await;
@@ -402,6 +396,71 @@ async fn names_the_span_until_an_input_of_an_earlier_run_is_open_again() {
     for time in closed_times {
         assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
     }
+}
+
+#[tokio::test]
+async fn names_the_span_of_an_input_across_a_crash_and_a_second_restart() {
+    let cluster = start_cluster_with_cart().await;
+    let mut agent = start_stdio_agent_with_input(&cluster).await;
+    agent.kill().await.unwrap();
+    assert_eq!(list_reasons_of_run_without_input(&cluster).await, ["overflow".into()].into());
+}
+
+#[tokio::test]
+async fn stays_covered_before_a_reboot_when_an_input_is_open_again() {
+    let cluster = start_cluster_with_cart().await;
+    simulate_reboot_with_input(&cluster).await;
+    let time = Timestamp::now();
+    run_agent_with_input(&cluster).await;
+    assert_eq!(list_reasons_at(&cluster, time, "").await, BTreeSet::new());
+}
+
+#[tokio::test]
+#[should_panic(expected = "the span without the input is covered")]
+async fn known_issue_span_from_a_reboot_to_the_opening_of_an_input_is_covered() {
+    let cluster = start_cluster_with_cart().await;
+    simulate_reboot_with_input(&cluster).await;
+    assert!(!list_reasons_of_run_without_input(&cluster).await.is_empty(), "the span without the input is covered");
+}
+
+/// Returns once the agent has stored its open input.
+async fn start_stdio_agent_with_input(cluster: &TestCluster) -> Child {
+    let mut agent = start_stdio_agent(cluster).await;
+    agent.stdin.as_mut().unwrap().write_all(b"{\"command\": \"open_input\", \"name\": \"/odom\"}\n").await.unwrap();
+    wait_until("the input is stored", async || cluster.get_path("cart/inputs.json").exists().then_some(())).await;
+    agent
+}
+
+/// Stores a closed input with the clock id of another boot.
+async fn simulate_reboot_with_input(cluster: &TestCluster) {
+    run_agent_with_input(cluster).await;
+    let path = cluster.get_path("cart/inputs.json");
+    let mut contents: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    contents["clock_id"] = json!("earlier boot");
+    std::fs::write(path, contents.to_string()).unwrap();
+}
+
+async fn run_agent_with_input(cluster: &TestCluster) {
+    let agent = start_socket_agent(cluster).await;
+    open_input(cluster).execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
+    wait_for_reasons(cluster, &[]).await;
+    stop_socket_agent(agent).await;
+}
+
+/// Runs the agent without its input and then with it, and returns the reasons for a time of the first run.
+async fn list_reasons_of_run_without_input(cluster: &TestCluster) -> BTreeSet<String> {
+    let agent = start_socket_agent(cluster).await;
+    let time = get_covered_time(cluster).await;
+    stop_socket_agent(agent).await;
+    run_agent_with_input(cluster).await;
+    list_reasons_at(cluster, time, "").await
+}
+
+async fn get_covered_time(cluster: &TestCluster) -> Timestamp {
+    wait_for_reasons(cluster, &[]).await;
+    let time = Timestamp::now();
+    wait_for_reasons(cluster, &[]).await;
+    time
 }
 
 #[tokio::test]
