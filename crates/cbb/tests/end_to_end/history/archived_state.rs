@@ -470,3 +470,21 @@ async fn scheduled_retention_without_an_archive_waits_for_a_witness_after_a_rest
     let _witness = start_witness(&cluster, "notary").await;
     assert_eq!(wait_until("the rule is applied", get_reason).await, "cart expired");
 }
+
+#[tokio::test]
+async fn rollback_that_loses_only_events_is_reported() {
+    let cluster = start_with_robots(&format!("{DIRECTORY_ARCHIVE}interval_s = 1\n"), &["cart"]).await;
+    wait_until_audit_committed(&cluster).await;
+    wait_until("the state is archived", async || list_state_copies(&cluster).pop()).await;
+    save_data_directories(&cluster).await;
+    // The first copy can still be that of the enrolment.
+    for _ in 0..3 {
+        let previous_copy = list_state_copies(&cluster).pop();
+        record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
+        let has_later_copy = async || (list_state_copies(&cluster).pop() > previous_copy).then_some(());
+        wait_until("the log's growth is archived", has_later_copy).await;
+    }
+    roll_back_data_directories(&cluster).await;
+    let is_reported = async || cluster.run("status").await.stdout.contains("rolled back").then_some(());
+    wait_until("the status has the problem", is_reported).await;
+}

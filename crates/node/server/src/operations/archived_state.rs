@@ -218,9 +218,10 @@ pub(crate) async fn scrub_copies(node: &Node) -> Result<Vec<DamageReport>, Archi
     Ok(damage.into_iter().map(describe).collect())
 }
 
-/// Archives each change while this node is the leader.
+/// Archives each change while this node is the leader, and the log's growth once in each interval of the passes.
 pub(super) async fn archive_changes(node: Weak<Node>) {
     let (mut archived_version, mut delay) = (None, POLL_INTERVAL);
+    let (mut log_size, mut log_version, mut log_checked_at) = (0, 0, tokio::time::Instant::now());
     loop {
         tokio::time::sleep(delay).await;
         let previous_delay = std::mem::replace(&mut delay, POLL_INTERVAL);
@@ -230,7 +231,15 @@ pub(super) async fn archive_changes(node: Weak<Node>) {
             let _ = confirm_no_rollback(&node).await;
         }
         let last_error = &node.history.state_archiver.last_error;
-        let changed_version = node.control.get_state().state_archive.changed_version;
+        let state = node.control.get_state();
+        // A rollback that loses only recorded events must be behind a copy too.
+        if log_checked_at.elapsed() >= node.config.archive.to_options().interval {
+            log_checked_at = tokio::time::Instant::now();
+            if log_size != state.transparency.frontier.get_size() {
+                (log_size, log_version) = (state.transparency.frontier.get_size(), state.version);
+            }
+        }
+        let changed_version = state.state_archive.changed_version.max(log_version);
         if !node.control.is_leader() {
             (archived_version, *last_error.lock()) = (None, None);
         } else if archived_version < Some(changed_version) {
