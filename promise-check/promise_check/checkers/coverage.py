@@ -131,8 +131,15 @@ def check_reasons_are_true(history: History) -> Iterator[Violation]:
 
 def _is_overflow_of_pause(history: History, span: MissingSpan) -> bool:
     """A line that an agent finds after a pause can have arrived at any time during it."""
-    return span.reason == "overflow" and any(
-        (fault.kind, fault.robot) == ("pause", span.robot)
-        and span.start - TIME_MARGIN <= fault.time <= span.end + TIME_MARGIN
+    times = [
+        fault.time
         for fault in history.get_records(RobotFault)
+        if (fault.kind, fault.robot) == ("pause", span.robot)
+        and span.start - TIME_MARGIN <= fault.time <= span.end + TIME_MARGIN
+    ]
+    return (
+        span.reason == "overflow"
+        and bool(times)
+        and min(times) - TIME_MARGIN <= span.start
+        and span.end <= max(times) + TIME_MARGIN
     )
