@@ -12,3 +12,5 @@ read, in every attempt and context round, waited 8 s.
 reply arrives. A slow store and a single hung object keep the full timeout.
 
 **Test.** `reads_fail_quickly_only_while_the_store_is_silent`.
+
+**Still open.** A further test showed 85 s or more if each reply takes 10 s, or only the marker replies, since a reply ends the silence. b6ae856 took 32 s.

@@ -15,3 +15,6 @@ producer has written since. Cost: the agent reads `/proc` at such a start, and a
 has written makes that time incomplete.
 
 **Test.** `dates_the_lines_of_a_read_only_named_pipe_from_before_the_first_write`.
+
+**Still open.** An independent test, by a model, showed that after a reboot this span covers the whole downtime if the producer starts 1 s before the agent.
+The fix stays, because that span is cautious and the earlier dates were false.

@@ -176,3 +176,21 @@ async fn tables_and_mcap_name_the_vehicle_of_an_observed_event() {
     let messages = mcap::MessageStream::new(&file).unwrap();
     assert_eq!(Vec::from_iter(messages.map(|it| it.unwrap().channel.metadata["cbb.subject"].clone())), vehicles);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the schema is in force without a finding")]
+async fn known_issue_schema_from_before_a_crash_is_unconfirmed() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(create_schema_event("float64 speed")).await;
+    agent.kill().await;
+    record_event(&cluster, "cart", json!({"type": "restarted"})).await;
+    crate::investigation::wait_for_event_age(&cluster, "--type restarted", 1).await;
+    let start = jiff::Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "/status", "payload": "value"})).await;
+    let selection = crate::investigation::close_window(&cluster, start, &["cart"]).await;
+
+    let has_schema = export_selection(&cluster, &selection).await.iter().any(|it| it[1] == "acme/msg/Status");
+    let has_finding = run_query(&cluster, &selection).await["findings"].to_string().contains("retained_unconfirmed");
+    assert!(!has_schema || has_finding, "the schema is in force without a finding");
+}

@@ -229,3 +229,14 @@ async fn states_only_the_recording_order_of_observed_events() {
         assert!(text.contains("can have happened in another order"), "{text}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the earlier event is called later")]
+async fn known_issue_backdated_event_is_not_called_later() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let events = [json!({"type": "brake"}), json!({"type": "obstacle", "age_ms": 3000})];
+    let receipts = record_with(&cluster, "cart", "", &events).await;
+    let command_line = format!("explain cart:{} cart:{}", receipts[1]["sequence"], receipts[0]["sequence"]);
+    let text = cluster.run(&command_line).await.assert_success().stdout;
+    assert!(!text.contains("happened after"), "the earlier event is called later");
+}

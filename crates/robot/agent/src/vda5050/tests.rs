@@ -358,3 +358,11 @@ fn repeated_order_is_no_delay() {
     let create = |second| ("order", json!({"timestamp": format!("2027-01-08T14:02:{second}Z")}));
     assert_eq!(list_lines(&[10, 11, 11, 11, 11].map(create)), ["order"; 5]);
 }
+
+#[test]
+#[should_panic(expected = "the delay is covered")]
+fn known_issue_first_message_of_a_topic_is_checked_for_a_delay() {
+    let create = |name, second| (name, json!({"timestamp": format!("2027-01-08T14:02:{second}.1Z")}));
+    let lines = list_lines(&[create("order", 20), create("instantActions", 15)]);
+    assert!(lines.iter().any(|line| line.starts_with("loss")), "the delay is covered");
+}
