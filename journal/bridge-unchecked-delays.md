@@ -14,4 +14,5 @@ that stamps an order long before it sends it makes that time incomplete.
 
 **Test.** `reports_a_state_that_is_later_than_the_vehicles_earlier_ones`.
 
-A further test showed that an order which was repeated unchanged counted as late (`repeated_order_is_no_delay`).
+A further test showed that an order which was repeated unchanged counted as late (`repeated_order_is_no_delay`). A repetition has the same
+`headerId` too; comparing only the `timestamp` hid the delay of a second command.

@@ -24,6 +24,9 @@ struct LastHeader<Time> {
     /// It is from a checkpoint, so the bridge may have recorded later messages.
     #[serde(skip)]
     is_restored: bool,
+    /// The message before it had the same `headerId`.
+    #[serde(skip)]
+    is_repeated: bool,
 }
 
 /// What the next messages of a vehicle must continue. In a checkpoint, each `Time` is an age.
@@ -66,7 +69,10 @@ impl<Time: Copy> Continuity<Time> {
     /// Returns a copy for or from a checkpoint.
     pub fn convert_times<Other>(&self, convert: impl Fn(Time) -> Other) -> Continuity<Other> {
         let headers = self.headers.iter().map(|(name, &LastHeader { header_id, sent_after, .. })| {
-            (name.clone(), LastHeader { header_id, sent_after: convert(sent_after), is_restored: true })
+            (
+                name.clone(),
+                LastHeader { header_id, sent_after: convert(sent_after), is_restored: true, is_repeated: false },
+            )
         });
         Continuity {
             headers: headers.collect(),
@@ -121,7 +127,8 @@ impl Continuity {
     pub fn check_timestamp(&mut self, name: &str, timestamp: Timestamp, arrival: Instant, sink: &mut dyn EventSink) {
         let clock = self.clocks.entry(name.into()).or_insert_with(|| TopicClock::new(timestamp, arrival));
         // A master control repeats an unconfirmed command unchanged.
-        let is_repeated = matches!(name, "order" | "instantActions") && clock.timestamp == timestamp;
+        let is_repeated =
+            self.headers.get(name).is_some_and(|header| header.is_repeated) && clock.timestamp == timestamp;
         if !is_repeated && let Some(expected_arrival) = clock.detect_delay(timestamp, arrival) {
             sink.report_loss(0, expected_arrival);
         }
@@ -165,7 +172,9 @@ impl Continuity {
             self.headers.get_mut(name).into_iter().for_each(|it| it.header_id = it.header_id.wrapping_add(1));
             return;
         };
-        let Some(previous) = self.headers.insert(name.into(), LastHeader { header_id, sent_after, is_restored: false })
+        let is_repeated = self.headers.get(name).is_some_and(|previous| previous.header_id == header_id);
+        let Some(previous) =
+            self.headers.insert(name.into(), LastHeader { header_id, sent_after, is_restored: false, is_repeated })
         else {
             return;
         };

@@ -286,10 +286,6 @@ fn reports_a_state_that_is_later_than_the_vehicles_earlier_ones() {
         .into_iter()
         .flat_map(|case| ["state", "visualization", "order", "instantActions"].map(|name| (case, name)))
     {
-        if matches!(name, "order" | "instantActions") && messages.windows(2).any(|pair| pair[0].1 == pair[1].1) {
-            // `repeated_order_is_no_delay` has this case.
-            continue;
-        }
         let mut fixture = Fixture::new(&[]);
         for &(elapsed_seconds, text) in messages {
             let state = (name, json!({"timestamp": format!("2027-01-08T14:02:{text}Z")}));
@@ -355,7 +351,7 @@ fn records_only_the_alarms_that_changed_across_a_restart() {
 
 #[test]
 fn repeated_order_is_no_delay() {
-    let create = |second| ("order", json!({"timestamp": format!("2027-01-08T14:02:{second}Z")}));
+    let create = |second| ("order", json!({"headerId": second, "timestamp": format!("2027-01-08T14:02:{second}Z")}));
     assert_eq!(list_lines(&[10, 11, 11, 11, 11].map(create)), ["order"; 5]);
 }
 
