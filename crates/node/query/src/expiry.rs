@@ -20,7 +20,8 @@ pub(crate) struct WindowExpiry {
 }
 
 impl WindowExpiry {
-    /// Examines the `summaries` of the stream with `status` around the window. Returns `None` if none is a tombstone.
+    /// Examines the `summaries` of the stream with `status` around the window.
+    /// Returns `None` if the stream is sealed and none of them is a tombstone.
     pub(crate) fn find(
         summaries: &[&Summary],
         status: &StreamStatus,
@@ -28,7 +29,10 @@ impl WindowExpiry {
         policy: &ClockPolicy,
     ) -> Option<Self> {
         let is_tombstone = |summary: &Summary| summary.flags.intersects(SummaryFlags::EXPIRED);
-        summaries.iter().find(|summary| is_tombstone(summary))?;
+        if !summaries.iter().any(|summary| is_tombstone(summary)) {
+            // A query also reads anchors and context outside `summaries`, where it can find a tombstone.
+            return (status.key.class != StreamClass::Sealed).then(Self::default);
+        }
         let is_linear = !status.is_forked
             && summaries.is_sorted_by(|left, right| left.range.sequences.last < right.range.sequences.first);
         let runs = summaries.chunk_by(|_, _| is_linear);

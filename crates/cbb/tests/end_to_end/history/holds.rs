@@ -159,6 +159,17 @@ async fn hold_keeps_the_location_of_a_parked_robot() {
     assert_eq!(run_query(&cluster, &selection).await["elsewhere"], json!(["cart"]));
 }
 
+/// Holds `selection`, deletes all else, and asserts that the revoked `cart` keeps its event and its reason.
+async fn assert_held_window_stays_not_sealed(cluster: &TestCluster, selection: &str) {
+    cluster.run(&format!("hold create claim {selection}")).await.assert_success();
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    assert!(run_job(cluster, "retention apply", "deleted_entries").await > 0);
+    let answer = run_query(cluster, selection).await;
+    assert_eq!(list_types(&answer["events"]), ["brake"]);
+    assert_eq!(list_reasons(&answer), ["cart not_sealed"]);
+    assert_eq!(list_reasons(&export_and_verify(cluster, selection).await), ["cart not_sealed"]);
+}
+
 #[tokio::test]
 async fn held_window_of_a_revoked_robot_is_not_expired() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
@@ -173,13 +184,28 @@ async fn held_window_of_a_revoked_robot_is_not_expired() {
     crate::investigation::wait_for_event_age(&cluster, "--type brake", 12).await;
     agent.finish().await;
     crate::investigation::wait_for_event_age(&cluster, "--include-system", 2).await;
-    cluster.run(&format!("hold create claim {selection}")).await.assert_success();
-    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
-    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
-    let answer = run_query(&cluster, &selection).await;
-    assert_eq!(list_types(&answer["events"]), ["brake"]);
-    assert_eq!(list_reasons(&answer), ["cart not_sealed"]);
-    assert_eq!(list_reasons(&export_and_verify(&cluster, &selection).await), ["cart not_sealed"]);
+    assert_held_window_stays_not_sealed(&cluster, &selection).await;
+}
+
+#[tokio::test]
+async fn expired_anchors_of_a_revoked_robot_do_not_expire_a_held_window() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    cluster.run("robot revoke cart").await.assert_success();
+    for _ in 0..3 {
+        record_with(&cluster, "cart", "--offline", &[json!({"type": "tick"})]).await;
+    }
+    // The index lookup starts at the anchor of this run, and the query reads the two anchors before it.
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    for _ in 0..2 {
+        agent.save_event(json!({"type": "tick"})).await;
+    }
+    agent.finish().await;
+    crate::investigation::wait_for_event_age(&cluster, "--include-system", 6).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "", &[json!({"type": "brake", "payload": 1})]).await;
+    let selection = format!("--site plant --from {start} --to {} --type brake", Timestamp::now());
+    assert_held_window_stays_not_sealed(&cluster, &selection).await;
 }
 
 #[tokio::test]
