@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use cbb_agent::{SavedRanges, StreamMonitor, serve_stdio};
+use cbb_agent::{InputTable, SavedRanges, StreamMonitor, serve_stdio};
 use cbb_client::SalvagedSpool;
 use cbb_format::{Citation, DecodedSegment, Segment, Token};
 use cbb_fuzz::block_on;
@@ -41,7 +41,11 @@ fn check_input(input: &[u8]) -> Option<()> {
         let robot = create_robot(platform.clone());
         let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
         let (robot, mut output) = (robot.start(saved_ranges.clone()), Vec::new());
-        serve_stdio(&robot, &saved_ranges, input, &mut output, std::future::pending(), Duration::ZERO).await.unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let inputs = InputTable::open(directory.path(), &robot);
+        serve_stdio(&robot, &saved_ranges, inputs, input, &mut output, std::future::pending(), Duration::ZERO)
+            .await
+            .unwrap();
         for salvaged in SalvagedSpool::open(&platform, Path::new(ROBOT_DIRECTORY)).unwrap().iter_sealed_segments() {
             let segment = Segment::parse(salvaged.unwrap().bytes.unwrap()).unwrap();
             DecodedSegment::default().decode(&segment).unwrap();
