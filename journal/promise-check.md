@@ -370,3 +370,10 @@ Ten were clean, including 401 and 404. Two failures are open:
 | 421 | A new chain has no `chain_restart` finding | A node was destroyed 80 ms after the chain began. [Fixed since](finding-lost-after-its-report.md) |
 
 A bundle now has parts only above 20,000 streamed entries, so these workloads rarely produce one.
+
+6cda8ec8 ran the same twelve, three at a time on a loaded machine. Nine were clean. None of these failures was traced:
+
+| Seed | Failure | Fault |
+|---|---|---|
+| 406 | One answer had 12 robots `replicas_unavailable`, and five `unchecked` citations | A one-way partition of one node |
+| 418, 421 | Answers had `retained_limit` findings for ranges that could not be read, which the checker does not expect | A kill of the cluster; power losses during a drain |
