@@ -265,6 +265,11 @@ impl Copies {
         self.remove_committed_heads(&self.uncommitted_heads)
     }
 
+    pub(super) fn is_head_stored_or_committed(&self, head: &AuditHead) -> bool {
+        let stored_count = self.uncommitted_heads.lock().get(&head.chain).map(|stored| stored.entry_count);
+        stored_count >= Some(head.entry_count) || is_head_committed(&self.control.get_state(), head)
+    }
+
     pub(super) fn note_single_copy(&self, head: AuditHead) {
         self.single_copy_heads.lock().insert(head.chain, head);
     }

@@ -130,14 +130,13 @@ pub(super) fn observe_peers(copies: Arc<Copies>, generation: Arc<DiskGeneration>
     copies.mesh.register(move |_, ListSingleCopyHeads| {
         std::future::ready(handler_copies.list_single_copy_heads().map(|heads| (heads, own_generation.get_value())))
     });
-    let (control, handler_observations) = (copies.control.clone(), observations.clone());
+    let (handler_copies, handler_observations) = (copies.clone(), observations.clone());
     copies.mesh.register(move |_, AssessNode { node, uptime }| {
-        let state = control.get_state();
         let generation = observer_generation.get_peer_value(node);
-        let is_committed = |head: &AuditHead| is_head_committed(&state, head);
+        let is_replicated = |head: &AuditHead| handler_copies.is_head_stored_or_committed(head);
         let assess = |observation: &Observation| Assessment {
             is_suspect: observation.accounted_until.elapsed() >= uptime + CALL_TIMEOUT
-                || !observation.single_copy_heads.iter().flatten().all(is_committed),
+                || !observation.single_copy_heads.iter().flatten().all(is_replicated),
             has_answered: observation.single_copy_heads.is_some(),
             replication_age: observation.replicated_at.map(|time| time.elapsed()),
             generation,
