@@ -17,5 +17,5 @@ event.
 **Test.** `salvage_names_the_span_of_a_late_request_that_was_answered` and
 `late_event_needs_a_flush_only_outside_a_durable_declaration`.
 
-An independent test of this fix, by a model, showed that with syncs of 500 ms each wait made the next input late, without end. After a wait
-of over 250 ms, the agent now waits for no loss for 2 s. Only the tester's script shows that.
+An independent test of this fix, by a model, showed that with syncs of 500 ms each wait made the next input late, without end.
+[Input no longer waits](response-before-slow-sync.md) for that sync.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,10 @@ pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long further input is executed before the sync of a loss, so that a lagging producer shares that sync.
 const MAX_LOSS_FLUSH_DELAY: Duration = Duration::from_millis(100);
+/// The interval at which the stream is checked for input during that sync.
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// With this many bytes of responses, further input waits for that sync too.
+const MAX_DEFERRED_RESPONSE_BYTES: usize = 4 << 20;
 
 #[derive(Debug, thiserror::Error)]
 enum RequestError {
@@ -46,6 +51,12 @@ pub(crate) struct Session {
     /// The arrival of the first byte of the splitter's partial line.
     line_arrival: Option<Arrival>,
     executor: RequestExecutor,
+    /// The responses of executed requests that the caller has not received.
+    deferred_responses: Vec<u8>,
+    /// Whether one of those requests has declared a loss.
+    has_unsynced_loss: bool,
+    /// The last result of [`flush_losses`].
+    stalled_entry_count: Option<u64>,
 }
 
 impl Session {
@@ -59,37 +70,72 @@ impl Session {
             watchdog: None,
             is_spool_stalled: false,
             is_loss_file_stalled: false,
-            stalled_entry_count: None,
-            next_loss_flush_time: Instant::now(),
             backlog_time: None,
         };
         let buffer = vec![0; READ_BUFFER_BYTES];
-        Self { stream, buffer, splitter: LineSplitter::default(), line_arrival: None, executor }
+        Self {
+            stream,
+            buffer,
+            splitter: LineSplitter::default(),
+            line_arrival: None,
+            executor,
+            deferred_responses: Vec::new(),
+            has_unsynced_loss: false,
+            stalled_entry_count: None,
+        }
     }
 
-    /// Reads from the readable stream, executes each line that ends, and appends the responses
-    /// to `output`. Returns whether the stream continues.
+    /// Whether [`Session::handle_input`] has work although the stream is not readable.
+    pub(crate) fn has_deferred_responses(&self) -> bool {
+        !self.deferred_responses.is_empty()
+    }
+
+    /// Reads from the readable stream, executes each line that ends, and appends the responses to `output`,
+    /// after the sync of any loss that they declare. Returns whether the stream continues.
     pub(crate) async fn handle_input(&mut self, output: &mut Vec<u8>) -> io::Result<bool> {
-        let loss_count = self.executor.robot.get_backdated_loss_count();
-        let mut is_open = self.execute_chunk(output).await;
-        let has_loss = self.executor.robot.get_backdated_loss_count() != loss_count;
-        if has_loss {
-            let start = Instant::now();
-            while matches!(is_open, Ok(true))
-                && start.elapsed() < MAX_LOSS_FLUSH_DELAY
-                && matches!(self.stream.wait_until_readable(Some(Duration::ZERO)), Ok(true))
-            {
-                is_open = self.execute_chunk(output).await;
-            }
+        let mut is_open = if self.has_deferred_responses() { Ok(true) } else { self.execute_chunk().await };
+        let start = Instant::now();
+        while self.has_unsynced_loss && start.elapsed() < MAX_LOSS_FLUSH_DELAY && self.can_execute_chunk(&is_open) {
+            is_open = self.execute_chunk().await;
         }
-        self.executor.store_pending_state().await;
-        if has_loss {
-            self.executor.flush_losses().await;
+        output.append(&mut self.deferred_responses);
+        if std::mem::take(&mut self.has_unsynced_loss) {
+            self.executor.store_pending_state().await;
+            let mut flush = pin!(flush_losses(self.executor.robot.clone(), self.stalled_entry_count));
+            // Input that waited for a slow sync would be late, and need the next sync.
+            self.stalled_entry_count = loop {
+                if let Ok(stalled_entry_count) = tokio::time::timeout(SYNC_POLL_INTERVAL, &mut flush).await {
+                    break stalled_entry_count;
+                }
+                let start = Instant::now();
+                while start.elapsed() < MAX_LOSS_FLUSH_DELAY && self.can_execute_chunk(&is_open) {
+                    is_open = self.execute_chunk().await;
+                }
+            };
+        }
+        if !self.has_unsynced_loss || !matches!(is_open, Ok(true)) {
+            self.release_responses(output).await;
         }
         is_open
     }
 
-    async fn execute_chunk(&mut self, output: &mut Vec<u8>) -> io::Result<bool> {
+    /// Appends all deferred responses to `output`, without executing further input.
+    pub(crate) async fn release_responses(&mut self, output: &mut Vec<u8>) {
+        self.executor.store_pending_state().await;
+        if std::mem::take(&mut self.has_unsynced_loss) {
+            self.stalled_entry_count = flush_losses(self.executor.robot.clone(), self.stalled_entry_count).await;
+        }
+        output.append(&mut self.deferred_responses);
+    }
+
+    fn can_execute_chunk(&self, is_open: &io::Result<bool>) -> bool {
+        matches!(is_open, Ok(true))
+            && self.deferred_responses.len() < MAX_DEFERRED_RESPONSE_BYTES
+            && matches!(self.stream.wait_until_readable(Some(Duration::ZERO)), Ok(true))
+    }
+
+    async fn execute_chunk(&mut self) -> io::Result<bool> {
+        let loss_count = self.executor.robot.get_backdated_loss_count();
         let chunk = self.stream.read_chunk(&mut self.buffer);
         // The last line may lack its line end, also if the stream ends with an error.
         let line_end = self.line_arrival.map(|arrival| (&b"\n"[..], arrival));
@@ -100,11 +146,12 @@ impl Session {
                     overflow: matches!(&error, RequestError::Record(error) if error.is_overflow()),
                     error: error.to_string(),
                 });
-                append_line(output, &response);
+                append_line(&mut self.deferred_responses, &response);
             }
             self.line_arrival = self.splitter.has_partial_line().then(|| self.line_arrival.unwrap_or(arrival));
         }
         self.stream.mark_executed();
+        self.has_unsynced_loss |= self.executor.robot.get_backdated_loss_count() != loss_count;
         Ok(chunk?.is_some())
     }
 
@@ -124,6 +171,16 @@ impl Drop for Session {
     }
 }
 
+/// Makes the declared losses durable, because only a sealed entry outlasts a reboot or reaches a salvage.
+/// After a timeout it returns the number of durable entries. As `stalled_entry_count`, that has a stall waited for once.
+async fn flush_losses(robot: Robot, stalled_entry_count: Option<u64>) -> Option<u64> {
+    let count_durable_entries = || robot.get_status().durable_entry_count;
+    if stalled_entry_count.is_some_and(|count| count == count_durable_entries()) {
+        return stalled_entry_count;
+    }
+    tokio::time::timeout(WRITE_STALL_TIMEOUT, robot.flush()).await.is_err().then(count_durable_entries)
+}
+
 struct RequestExecutor {
     robot: Robot,
     peer: Option<Arc<Peer>>,
@@ -133,10 +190,6 @@ struct RequestExecutor {
     watchdog: Option<InputWatchdog>,
     is_spool_stalled: bool,
     is_loss_file_stalled: bool,
-    /// The number of durable entries when the flush of a loss last timed out.
-    stalled_entry_count: Option<u64>,
-    /// A slow flush makes the next input late. Waiting for that loss too would repeat without end.
-    next_loss_flush_time: Instant,
     /// The monotonic time of the last event, if the client can have queued further ones.
     backlog_time: Option<u64>,
 }
@@ -205,22 +258,6 @@ impl RequestExecutor {
         self.is_loss_file_stalled = tokio::time::timeout(timeout, self.robot.store_pending_state()).await.is_err();
     }
 
-    /// Makes the declared losses durable, because only a sealed entry outlasts a reboot or reaches a salvage.
-    /// A stall is waited for only once.
-    async fn flush_losses(&mut self) {
-        let count_durable_entries = || self.robot.get_status().durable_entry_count;
-        let start = Instant::now();
-        if start >= self.next_loss_flush_time
-            && self.stalled_entry_count.is_none_or(|count| count != count_durable_entries())
-        {
-            let result = tokio::time::timeout(WRITE_STALL_TIMEOUT, self.robot.flush()).await;
-            self.stalled_entry_count = result.is_err().then(count_durable_entries);
-            if start.elapsed() > cbb_client::MAX_EVENT_DELAY / 2 {
-                self.next_loss_flush_time = Instant::now() + WRITE_STALL_TIMEOUT;
-            }
-        }
-    }
-
     fn record_event(&self, request: ParsedRequest, arrival: Arrival) -> Result<Response, RequestError> {
         let mut omissions = request.omissions;
         let peer_source =
@@ -271,3 +308,6 @@ pub(crate) async fn execute_command(robot: &Robot, command: Command) -> Result<R
     }
     Ok(robot.get_status())
 }
+
+#[cfg(test)]
+mod tests;

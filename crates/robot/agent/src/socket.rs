@@ -200,7 +200,9 @@ async fn serve_requests(mut stream: &UnixStream, input: &InputStream, mut sessio
     let mut is_client_reading = true;
     let mut is_in_burst = false;
     loop {
-        is_in_burst = wait_for_request(input, is_in_burst)? < BURST_INTERVAL;
+        if !session.has_deferred_responses() {
+            is_in_burst = wait_for_request(input, is_in_burst)? < BURST_INTERVAL;
+        }
         let is_open = session.handle_input(&mut lines).await;
         // The requests of a client that has exited are still recorded.
         is_client_reading = is_client_reading && is_open.is_ok() && stream.write_all(&lines).is_ok();

@@ -119,7 +119,7 @@ async fn serve_requests(
     let (mut lines, mut poll_task, mut stop_time) = (Vec::new(), None, None);
     // After a stop, the requests that had arrived by then are still executed.
     while stop_time.is_none_or(|time| input.has_unread_input_before(time)) {
-        if input.wait_until_readable(Some(Duration::ZERO))? {
+        if session.has_deferred_responses() || input.wait_until_readable(Some(Duration::ZERO))? {
             let is_open = session.handle_input(&mut lines).await;
             saved_ranges.drain_into(&mut lines);
             write_lines(output, &mut lines).await?;
@@ -139,9 +139,11 @@ async fn serve_requests(
                 write_lines(output, &mut lines).await?;
             }
             _ = readiness => poll_task = None,
+            () = std::future::ready(()), if session.has_deferred_responses() => {}
         }
     }
-    Ok(())
+    session.release_responses(&mut lines).await;
+    write_lines(output, &mut lines).await
 }
 
 async fn write_lines(output: &mut (impl AsyncWrite + Unpin), lines: &mut Vec<u8>) -> io::Result<()> {
