@@ -16,5 +16,5 @@ has written makes that time incomplete.
 
 **Test.** `dates_the_lines_of_a_read_only_named_pipe_from_before_the_first_write`.
 
-**Still open.** An independent test, by a model, showed that after a reboot this span covers the whole downtime if the producer starts 1 s before the agent.
-The fix stays, because that span is cautious and the earlier dates were false.
+An independent test, by a model, showed that after a reboot this span had the whole downtime if the producer started 1 s before the agent.
+It now [starts with the producer](input-after-reboot.md).

@@ -1562,10 +1562,13 @@ def find_fork_sequence(robot: Robot, chain: bytes) -> int | None:
 
 
 LOSS_TYPES = {f"cbb.loss:{4**exponent}" for exponent in range(17)}
+LOSS_START_MARGIN_NS = 500 * 10**6
 
 
-def find_loss_start(trunk: list[Entry], loss: Entry, version: int) -> tuple[Entry | None, int]:
-    """Return the entry before `loss` began, and how far it reaches before its chain, or MAX."""
+def find_loss_start(
+    trunk: list[Entry], loss: Entry, chain_start: int, version: int
+) -> tuple[Entry | None, int]:
+    """Return the entry before `loss` began, and the time before which its span cannot start."""
     first_time = int.from_bytes(loss.payload or b"", "little", signed=version > 2)
     age_ns = max(0, loss.monotonic_time - first_time)
     age_ms = -(-age_ns // 10**6)
@@ -1573,9 +1576,12 @@ def find_loss_start(trunk: list[Entry], loss: Entry, version: int) -> tuple[Entr
     earlier = [e for e in trunk if e.sequence < loss.sequence]
     earlier = [e for e in earlier if (e.boot, e.monotonic_time) <= (loss.boot, start)]
     time = Anchor(loss.monotonic_time, loss.time).carry_to(start).earliest
+    min_time = min(time, chain_start) if age_ms < 2**32 - 1 else chain_start
     if version > 2 and earlier and earlier[-1].boot < loss.boot:
         earlier = [entry for entry in earlier if entry.time.earliest <= time]
-    return earlier[-1] if earlier else None, time if age_ms < 2**32 - 1 else MAX
+        if start > 0:
+            min_time = max(min_time, time - LOSS_START_MARGIN_NS)
+    return earlier[-1] if earlier else None, min_time
 
 
 def find_expired_holes(robot: Robot, chain: bytes) -> Iterator[tuple[Entry | None, int | None]]:
@@ -1606,8 +1612,9 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
         end = MAX
     spans, chain_start = [], find_chain_start(robot, chain, header.version)
 
-    def add_span(from_entry: Entry | None, latest: int, reason: str, min_time: int = MAX) -> None:
-        min_time = min(min_time, chain_start.time)
+    def add_span(
+        from_entry: Entry | None, latest: int, reason: str, min_time: int = chain_start.time
+    ) -> None:
         earliest = max(from_entry.time.earliest if from_entry else start, min_time)
         spans.extend(clip_spans([MissingSpan(Interval(earliest, latest), reason)], [window]))
 
@@ -1629,7 +1636,9 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
         elif entry.type == "cbb.overflow":
             add_span(linked, entry.time.latest, "overflow")
         if entry.type in LOSS_TYPES and entry.payload and len(entry.payload) == 8:
-            before_loss, loss_start = find_loss_start(trunk, entry, header.version)
+            before_loss, loss_start = find_loss_start(
+                trunk, entry, chain_start.time, header.version
+            )
             add_span(before_loss, entry.time.latest, "overflow", loss_start)
         previous, next_sequence = entry, entry.sequence + 1
     expired_payloads = robot.record.expired_payloads

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ChainEntry, ClockPolicy, EntryKind, EntryTime, Interval, Window};
 
+/// A robot dates an event, and so the start of a loss, up to this much too late.
+const LOSS_START_MARGIN_NS: i64 = 500_000_000;
+
 /// Why a robot is incomplete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -146,19 +149,25 @@ pub fn find_missing_spans(
         }
         if let EntryKind::Loss { age_ms } = entry.kind {
             let age_ns = if age_ms == u32::MAX { i64::MAX } else { i64::from(age_ms) * 1_000_000 };
-            let start = (entry.boot, entry.monotonic_time.saturating_sub(age_ns));
+            let start_monotonic_time = entry.monotonic_time.saturating_sub(age_ns);
+            let start = (entry.boot, start_monotonic_time);
             let earlier_count = entries[..index].partition_point(|entry| (entry.boot, entry.monotonic_time) <= start);
             let mut before = earlier_count.checked_sub(1);
             let carry_back = |it: &ClockPolicy| it.carry(times[index].interval, entry.monotonic_time, start.1).earliest;
             let start_time = status.loss_policy.as_ref().map(carry_back);
+            // A loss of a known age can precede the chain.
+            let mut min_time =
+                start_time.filter(|_| age_ms != u32::MAX).map_or(chain_start, |time| time.min(chain_start));
             // The monotonic clock of an earlier boot says nothing, so the intervals show how far the loss reaches.
             if let Some(start) = start_time
                 && before.is_some_and(|before| entries[before].boot < entry.boot)
             {
                 before = times[..earlier_count].partition_point(|time| time.interval.earliest <= start).checked_sub(1);
+                // A long downtime can follow that entry. The monotonic time 0 also stands for any earlier one.
+                if start_monotonic_time > 0 {
+                    min_time = min_time.max(start.saturating_sub(LOSS_START_MARGIN_NS));
+                }
             }
-            // A loss of a known age can precede the chain.
-            let min_time = start_time.filter(|_| age_ms != u32::MAX).map_or(chain_start, |time| time.min(chain_start));
             add_span(Reason::Overflow, before, times[index].interval.latest, min_time);
         }
     }

@@ -1,9 +1,10 @@
-//! Carries the inputs across a restart of the agent, so that the span until one is open again is declared.
+//! Carries the inputs across a restart or a reboot, so that the span until one is open again is declared.
 
 use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use cbb_client::CLOCK_START_TIME;
 use cbb_platform::{Clock, Platform, SystemClock};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,9 @@ const FILE_NAME: &str = "inputs.json";
 #[derive(Default, Serialize, Deserialize)]
 struct Contents {
     clock_id: Option<String>,
+    /// When the file was written.
+    #[serde(default)]
+    wall_time: i64,
     /// The monotonic time at which each input ended, or `None` if it is open.
     end_times: HashMap<String, Option<u64>>,
 }
@@ -27,10 +31,9 @@ impl InputFile {
     }
 
     /// Returns the monotonic time from which each input is missing, for an agent that starts at `start_time`.
-    /// After a reboot, every input is new.
     pub(crate) fn read_end_times(&self, start_time: u64) -> HashMap<String, u64> {
         let contents = std::fs::read(&self.path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
-        let Contents { clock_id, end_times } = contents.unwrap_or_else(|error| {
+        let Contents { clock_id, wall_time, end_times } = contents.unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::error!(path = ?self.path, %error, "cannot read the inputs of the previous run");
             }
@@ -38,8 +41,10 @@ impl InputFile {
         });
         let has_same_clock = clock_id.as_ref().zip(self.clock_id.as_ref()).map(|(stored, current)| stored == current);
         if has_same_clock == Some(false) {
-            // A loss since the reboot would start at the preceding entry, and include the time without power.
-            return HashMap::new();
+            // The clock is older than the file if the directory has moved to a machine that was already running.
+            let file_age_ns = u64::try_from(SystemClock.get_wall_time().saturating_sub(wall_time)).unwrap_or(u64::MAX);
+            let end_time = start_time.saturating_sub(file_age_ns).max(CLOCK_START_TIME);
+            return end_times.into_keys().map(|name| (name, end_time)).collect();
         }
         // An input that is still open ended in a crash, whose span is an unclean restart.
         let convert_time = |end_time: Option<u64>| has_same_clock.and(end_time).unwrap_or(start_time);
@@ -47,7 +52,7 @@ impl InputFile {
     }
 
     pub(crate) fn write_end_times(&self, end_times: HashMap<String, Option<u64>>) {
-        let contents = Contents { clock_id: self.clock_id.clone(), end_times };
+        let contents = Contents { clock_id: self.clock_id.clone(), wall_time: SystemClock.get_wall_time(), end_times };
         let bytes = serde_json::to_vec(&contents).expect("all keys are strings");
         if let Err(error) = Platform::system().file_system.replace_file(&self.path, &bytes) {
             tracing::warn!(path = ?self.path, %error, "cannot save the inputs for the next run");
@@ -60,14 +65,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn dates_the_end_of_an_input_across_a_crash_but_not_a_reboot() {
+    fn dates_the_end_of_an_input_across_a_crash_a_reboot_and_a_move() {
         let directory = tempfile::tempdir().unwrap();
         let open_file =
             |clock_id: &str| InputFile { clock_id: Some(clock_id.into()), ..InputFile::new(directory.path()) };
         assert!(open_file("first").read_end_times(90).is_empty());
         open_file("first").write_end_times([("closed".into(), Some(40)), ("open".into(), None)].into());
         assert_eq!(open_file("first").read_end_times(90), [("closed".into(), 40), ("open".into(), 90)].into());
-        assert_eq!(open_file("second").read_end_times(90), HashMap::new());
+        assert_eq!(Vec::from_iter(open_file("second").read_end_times(90).into_values()), [CLOCK_START_TIME; 2]);
+        let long_uptime_ns = 1 << 55;
+        assert!(open_file("second").read_end_times(long_uptime_ns)["closed"] > long_uptime_ns / 2);
         let file_without_clock_id = InputFile { clock_id: None, ..open_file("") };
         assert_eq!(file_without_clock_id.read_end_times(90)["closed"], 90);
     }

@@ -7,6 +7,9 @@ use std::time::Duration;
 
 /// The longest that an entry of a covered span is dated after its event.
 pub const MAX_EVENT_DELAY: Duration = Duration::from_millis(500);
+/// The monotonic time that stands for the clock's start. Ages are rounded up to milliseconds, and a loss since the
+/// time 0 can be older than the clock.
+pub const CLOCK_START_TIME: u64 = 1_000_000;
 
 /// Bounds, on the robot's monotonic clock, on when a producer handed over an event.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

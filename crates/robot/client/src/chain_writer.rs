@@ -18,7 +18,9 @@ use crate::loss_file::{PendingLoss, PendingState, PendingZone};
 use crate::spool::{ChainState, EncodedSegment, SEGMENT_TARGET_BYTES, SegmentDescriptor};
 use crate::time_bounds::TimeBounds;
 use crate::update_order::{NewestUpdate, Update, UpdateOrder};
-use crate::{Arrival, Event, InputQueue, InputState, MAX_EVENT_DELAY, Omissions, Receipt, RecordError};
+use crate::{
+    Arrival, CLOCK_START_TIME, Event, InputQueue, InputState, MAX_EVENT_DELAY, Omissions, Receipt, RecordError,
+};
 
 /// A boot that connects has its own anchor within this time.
 const INHERITED_ANCHOR_DELAY_NS: u64 = 2_000_000_000;
@@ -342,11 +344,13 @@ impl ChainWriter {
             latest.max(writer.head.monotonic_time).max(writer.refusals.map_or(0, |it| it.last_monotonic_time))
         };
         if is_late(earliest, get_entry_time(self)) {
+            let max_age_ns = now.saturating_sub(arrival_times[0]).saturating_add(age_ns);
+            let precedes_clock = max_age_ns > now;
             // A producer with a constant latency needs no sync for each event.
-            let is_durable = contains_times(&self.durable_declared_times, earliest, latest);
+            let is_durable = !precedes_clock && contains_times(&self.durable_declared_times, earliest, latest);
             let loss_count = self.backdated_loss_count + u64::from(!is_durable);
-            if !self.is_declared(earliest, get_entry_time(self)) {
-                self.add_refusals(0, now.saturating_sub(earliest));
+            if precedes_clock || !self.is_declared(earliest, get_entry_time(self)) {
+                self.add_refusals(0, max_age_ns);
             }
             self.backdated_loss_count = loss_count;
         }
@@ -529,8 +533,8 @@ impl ChainWriter {
     /// gets none of its own in time.
     pub fn inherit_clock(&mut self, clock: &ClockFile) {
         self.unstated_first_boot = Some(clock.first_boot).filter(|&first_boot| first_boot < self.boot);
-        // A pipe can outlive a boot, but not the monotonic clock. The time 0 means an event that is older than the clock.
-        self.input_start_time = self.unstated_first_boot.map_or(1, |_| self.previous_boot_end_time);
+        // A pipe can outlive a boot, but not the monotonic clock.
+        self.input_start_time = self.unstated_first_boot.map_or(CLOCK_START_TIME, |_| self.previous_boot_end_time);
         self.inherited_anchor =
             clock.anchor.map(|anchor| (anchor, self.head.monotonic_time + INHERITED_ANCHOR_DELAY_NS));
     }

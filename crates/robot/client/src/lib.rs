@@ -34,7 +34,7 @@ mod update_order;
 mod uplink;
 mod writer;
 
-pub use arrival::{Arrival, InputQueue, MAX_EVENT_DELAY};
+pub use arrival::{Arrival, CLOCK_START_TIME, InputQueue, MAX_EVENT_DELAY};
 pub use cbb_protocol::robot::{Lane, NodeContact};
 pub use config::{RobotConfig, RobotOptions};
 pub use directory::RobotDirectory;

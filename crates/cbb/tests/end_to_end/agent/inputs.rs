@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_agent::Recorder;
 use cbb_agent::messages::Command;
-use cbb_client::{Event, MAX_EVENT_DELAY, RobotDirectory};
-use cbb_platform::Platform;
+use cbb_agent::{InputTable, Recorder, SocketServer, StreamMonitor};
+use cbb_client::{Arrival, Event, MAX_EVENT_DELAY, OfflineRobot, Omissions, RobotDirectory};
+use cbb_platform::{Clock, Platform, SystemClock};
 use jiff::Timestamp;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -406,21 +407,57 @@ async fn names_the_span_of_an_input_across_a_crash_and_a_second_restart() {
     assert_eq!(list_reasons_of_run_without_input(&cluster).await, ["overflow".into()].into());
 }
 
-#[tokio::test]
-async fn stays_covered_before_a_reboot_when_an_input_is_open_again() {
-    let cluster = start_cluster_with_cart().await;
-    simulate_reboot_with_input(&cluster).await;
-    let time = Timestamp::now();
-    run_agent_with_input(&cluster).await;
-    assert_eq!(list_reasons_at(&cluster, time, "").await, BTreeSet::new());
+/// The clocks of a machine that booted at this reading of the system's monotonic clock.
+struct RebootedClock(u64);
+
+impl Clock for RebootedClock {
+    fn get_monotonic_time(&self) -> u64 {
+        SystemClock.get_monotonic_time() - self.0
+    }
+
+    fn get_wall_time(&self) -> i64 {
+        SystemClock.get_wall_time()
+    }
+
+    fn read_monotonic_clock_id(&self) -> Option<String> {
+        Some(self.0.to_string())
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "the span without the input is covered")]
-async fn known_issue_span_from_a_reboot_to_the_opening_of_an_input_is_covered() {
-    let cluster = start_cluster_with_cart().await;
-    simulate_reboot_with_input(&cluster).await;
-    assert!(!list_reasons_of_run_without_input(&cluster).await.is_empty(), "the span without the input is covered");
+async fn names_missing_input_since_a_reboot_and_covers_the_downtime() {
+    for is_relay in [true, false] {
+        let cluster = start_cluster_with_cart().await;
+        simulate_reboot_with_input(&cluster).await;
+        let downtime = Timestamp::now();
+        tokio::time::sleep(10 * MAX_EVENT_DELAY).await;
+        let (mut platform, directory) = (Platform::system(), cluster.get_path("cart"));
+        platform.clock = Arc::new(RebootedClock(SystemClock.get_monotonic_time()));
+        tokio::time::sleep(MAX_EVENT_DELAY).await;
+        let (write_time, time_before_agent) = (platform.clock.get_monotonic_time(), Timestamp::now());
+        tokio::time::sleep(2 * MAX_EVENT_DELAY).await;
+
+        let robot = OfflineRobot::open(platform, &directory).unwrap().start(Arc::new(()));
+        let time_before_input = get_covered_time(&cluster).await;
+        if is_relay {
+            let server = SocketServer::bind(&cluster.get_path("agent.sock")).unwrap();
+            let lines = b"{\"command\": \"open_input\", \"name\": \"/odom\"}\n{\"command\": \"close_input\"}\n";
+            UnixStream::connect(cluster.get_path("agent.sock")).unwrap().write_all(lines).unwrap();
+            server
+                .serve(&robot, &StreamMonitor::start().unwrap(), InputTable::open(&directory, &robot), async {})
+                .await;
+        } else {
+            let arrival = Arrival { earliest: write_time, latest: robot.get_monotonic_time() };
+            let event = Event { event_type: "stop", ..Event::default() };
+            robot.record_received(&event, arrival, &mut Omissions::default()).unwrap();
+        }
+        wait_for_reasons(&cluster, &[]).await;
+        assert!(robot.shutdown(TIMEOUT).await.unwrap());
+        for time in [time_before_agent, time_before_input] {
+            assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into(), "is_relay={is_relay}");
+        }
+        assert_eq!(list_reasons_at(&cluster, downtime, "").await, BTreeSet::new(), "is_relay={is_relay}");
+    }
 }
 
 /// Returns once the agent has stored its open input.

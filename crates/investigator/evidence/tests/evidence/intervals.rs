@@ -129,6 +129,14 @@ fn declared_loss_reaches_into_an_earlier_boot() {
 }
 
 #[test]
+fn declared_loss_leaves_the_earlier_downtime_covered() {
+    let robots = [record_late_loss("cart", Robot::restart_agent, 3)];
+    assert_eq!(evaluate_all(&robots, select(20_000, 27_000)).get_summary().incomplete, []);
+    let start_time = evaluate_all(&robots, select(20_000, 29_000)).get_summary().incomplete[0].from;
+    assert!((at(27_000)..=at(27_500)).contains(&start_time));
+}
+
+#[test]
 fn alignment_cuts_no_record_of_another_branch() {
     let mut robot = Robot::start("cart");
     robot.anchor(at(1000));

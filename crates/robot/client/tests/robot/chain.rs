@@ -281,6 +281,11 @@ async fn ends_the_validity_of_a_pose_or_a_retained_value_that_arrives_after_a_ne
 
 #[tokio::test(start_paused = true)]
 async fn states_the_age_of_a_loss_that_began_before_the_monotonic_clock() {
+    check_age_before_the_monotonic_clock(|robot, age| robot.report_dropped_events(0, age)).await;
+    check_age_before_the_monotonic_clock(|robot, age| _ = robot.record(&Event { age, ..create_event(b"") })).await;
+}
+
+async fn check_age_before_the_monotonic_clock(declare_loss: fn(&Robot, Duration)) {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
     let robot = machine.start_paused();
@@ -288,7 +293,7 @@ async fn states_the_age_of_a_loss_that_began_before_the_monotonic_clock() {
     let age = Duration::from_secs(4_u64.pow(14) + 1);
     assert!(age.as_nanos() > 4 * u128::from(robot.get_monotonic_time()));
     let start_time = robot.get_monotonic_time().cast_signed() - age.as_nanos() as i64;
-    robot.report_dropped_events(0, age);
+    declare_loss(&robot, age);
     robot.shutdown(SECOND).await.unwrap();
     machine.drain().await;
     let entries = cluster.lock_store().verify_chain(machine.chain);
