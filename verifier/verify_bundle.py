@@ -2039,6 +2039,9 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
             if is_strict and pose and is_outdated:
                 track.is_point_linked = False
         tracks = [*vehicles.values()]
+        if is_strict and all(p.latest < MAX for p in placements):
+            for track in tracks:
+                track.add_unsearched_entries()
         tracks += [own] if not vehicles or own.has_location or default != UNKNOWN else []
         unloaded = [UNKNOWN] if vehicles and can_lack_vehicles else []
         return max([track.finish() for track in tracks] + unloaded)

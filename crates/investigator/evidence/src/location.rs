@@ -293,6 +293,11 @@ impl<'a> Locator<'a> {
         if is_region_added {
             vehicles.values_mut().chain([&mut own]).for_each(Tracker::add_unsearched_entries);
         }
+        // The recorder reads nothing after a departure, so no entry shows whether the chain goes on until then.
+        let stay = self.placements.iter().rfind(|it| it.from <= window.to);
+        if is_strict && stay.is_some_and(|it| it.to < i64::MAX) {
+            vehicles.values_mut().for_each(Tracker::add_unsearched_entries);
+        }
         // A bridge is where its vehicles are, and one that has been silent for long is in no loaded entry.
         let own = (vehicles.is_empty() || own.has_location() || default != Presence::Unknown).then(|| own.finish());
         let unloaded = (can_lack_vehicles && !vehicles.is_empty()).then_some(Presence::Unknown);

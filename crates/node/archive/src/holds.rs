@@ -107,11 +107,20 @@ impl Context {
         let previous_pose = self.find_last_record(stream, earlier, has_pose).await?;
         let previous_subject = self.find_last_record(stream, earlier, has_subject).await?;
         // A location counts only across an unbroken chain: from that pose, and for a bridge or a first location from the genesis.
-        let needs_history = previous_subject.is_some()
+        let can_be_bridge = previous_subject.is_some() || bracketed.iter().any(has_subject);
+        let needs_history = can_be_bridge
             || (first.last_zone.is_empty() && bracketed.iter().any(|part| !part.last_zone.is_empty()))
-            || bracketed.iter().any(|part| has_subject(part) || (previous_pose.is_none() && has_pose(part)));
+            || (previous_pose.is_none() && bracketed.iter().any(has_pose));
         if needs_history && earlier.last <= MAX_HISTORY_ENTRIES {
             held.headers.insert(earlier);
+            // A query searches these for each vehicle's next pose, and reads one more entry.
+            if can_be_bridge {
+                let end = last.range.sequences.last;
+                held.headers.insert(SequenceRange::new(
+                    end,
+                    end.saturating_add(MAX_HISTORY_ENTRIES + 1).min(SequenceRange::ALL.last),
+                ));
+            }
         }
         if let Some(pose) = previous_pose.filter(|pose| earlier.last <= pose.last + MAX_LINKING_ENTRIES) {
             held.headers.insert(SequenceRange::new(pose.first, earlier.last));

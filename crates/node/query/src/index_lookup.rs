@@ -442,7 +442,7 @@ fn look_up_window(
             None => filter.find_skippable_in_blocks(index, &blocks, &narrowed),
         };
     }
-    let (pose_ranges, pose_entries) = poses.list_ranges(&parts, narrowest.bracketed.clone(), is_read);
+    let (pose_ranges, pose_entries) = poses.list_ranges(&parts, narrowest.bracketed.clone(), is_read)?;
     let bracketed = &parts[narrowest.bracketed.clone()];
     let ends = bracketed.first().zip(bracketed.last());
     let span =

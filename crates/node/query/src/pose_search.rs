@@ -93,10 +93,10 @@ impl<'a> PoseSearch<'a> {
         parts: &[&Summary],
         bracketed: Range<usize>,
         splits_blocks: bool,
-    ) -> (Vec<SequenceRange>, SequenceSet) {
+    ) -> Result<(Vec<SequenceRange>, SequenceSet), SearchInterrupt> {
         let run = &parts[bracketed.clone()];
         let (Some(span), Some(first), Some(last)) = (self.span, run.first(), run.last()) else {
-            return Default::default();
+            return Ok(Default::default());
         };
         let split = |block: &BlockSummary| {
             let records = splits_blocks.then(|| self.index.split_block(block)).flatten();
@@ -137,20 +137,40 @@ impl<'a> PoseSearch<'a> {
         let links = links.map(|(start, _)| SequenceRange::new(start.first, end));
         // Each vehicle has its own next pose. With a longer history, a bridge is selected whatever those are.
         let needs_next_poses = needs_history && can_be_bridge && end <= MAX_HISTORY_ENTRIES;
-        let lookahead = self.iter_lookahead(last.range.sequences.last).filter(|_| needs_next_poses);
-        (
+        let lookahead = if needs_next_poses { self.list_lookahead(last.range.sequences.last)? } else { Vec::new() };
+        // Without its anchors, a boot at the next site can be taken for one at this site.
+        let undated_end = lookahead.last().copied().filter(|_| self.placement.to < i64::MAX);
+        Ok((
             records.map(|(it, _)| it.range.sequences).chain(links).chain(lookahead).collect(),
-            undated.map(|(it, _)| it.range.sequences).collect(),
-        )
+            undated.map(|(it, _)| it.range.sequences).chain(undated_end).collect(),
+        ))
     }
 
     /// Returns the entries after `sequence` in which an evaluation looks for each vehicle's next pose, and the
-    /// next held one, which shows that the chain goes on.
-    fn iter_lookahead(&self, sequence: u64) -> impl Iterator<Item = SequenceRange> {
+    /// next held one, which shows that the chain goes on. They end at a departure.
+    fn list_lookahead(&self, sequence: u64) -> Result<Vec<SequenceRange>, SearchInterrupt> {
         let held = self.status.ranges.iter().map(|range| range.sequences);
-        let lookahead = SequenceRange::new(sequence, sequence.saturating_add(MAX_HISTORY_ENTRIES));
-        let next = held.clone().find(|it| it.last > lookahead.last).map(|it| it.first.max(lookahead.last + 1));
-        held.filter_map(move |it| it.intersect(&lookahead)).chain(next.map(|it| SequenceRange::new(it, it)))
+        let mut lookahead = SequenceRange::new(sequence, sequence.saturating_add(MAX_HISTORY_ENTRIES));
+        let mut next = held.clone().find(|it| it.last > lookahead.last).map(|it| it.first.max(lookahead.last + 1));
+        if self.placement.to < i64::MAX {
+            (lookahead.last, next) = (self.find_last_before_departure(lookahead)?, None);
+        }
+        Ok(held.filter_map(|it| it.intersect(&lookahead)).chain(next.map(|it| SequenceRange::new(it, it))).collect())
+    }
+
+    /// Returns the last of `sequences` that precedes every record from after the departure, or else the first.
+    fn find_last_before_departure(&self, sequences: SequenceRange) -> Result<u64, SearchInterrupt> {
+        let mut unsearched = sequences;
+        while unsearched.first <= unsearched.last
+            && let Some(block) = self.index.find_first_block(unsearched, |it| it.received_at > self.placement.to)?
+        {
+            let records = self.index.split_block(&block).unwrap_or_else(|| vec![Summary::clone(&block)]);
+            if let Some(record) = records.iter().find(|record| self.has_left(record)) {
+                return Ok(record.range.sequences.first.saturating_sub(1).max(sequences.first));
+            }
+            unsearched.first = block.range.sequences.last + 1;
+        }
+        Ok(sequences.last)
     }
 
     /// Returns whether the robot's own estimate dates all of the record or block `summary` after its departure.

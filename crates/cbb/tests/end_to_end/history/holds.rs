@@ -159,6 +159,30 @@ async fn hold_keeps_the_location_of_a_parked_robot() {
     assert_eq!(run_query(&cluster, &selection).await["elsewhere"], json!(["cart"]));
 }
 
+#[tokio::test]
+async fn hold_keeps_the_next_pose_of_each_vehicle_of_a_bridge() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let observe = |vehicle: &str| json!({"type": "state", "observed": true, "subjects": [vehicle], "pose": {"x": 50, "y": 0, "heading": 0}});
+    record_with(&cluster, "cart", "", &[observe("acme/1"), observe("acme/2")]).await;
+    let selection = close_window(&cluster, Timestamp::now(), &["cart"]).await + " --near 0,0,5";
+    for vehicle in ["acme/2", "acme/1"] {
+        record_past_hold_margin(&cluster).await;
+        record_with(&cluster, "cart", "", &[observe(vehicle)]).await;
+        wait_until_logged(&cluster, &close_window(&cluster, Timestamp::now(), &["cart"]).await).await;
+    }
+    // Retention deletes what follows the first 1,024 entries after the hold.
+    for _ in 0..3 {
+        record_with(&cluster, "cart", "", &vec![json!({"type": "tick"}); 1100]).await;
+        wait_until_logged(&cluster, &close_window(&cluster, Timestamp::now(), &["cart"]).await).await;
+    }
+    crate::investigation::wait_for_event_age(&cluster, "--include-system", 2).await;
+    assert_eq!(run_query(&cluster, &selection).await["elsewhere"], json!(["cart"]));
+    cluster.run(&format!("hold create claim {selection}")).await.assert_success();
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    assert_eq!(run_query(&cluster, &selection).await["elsewhere"], json!(["cart"]));
+}
+
 /// Holds `selection`, deletes all else, and asserts that the revoked `cart` keeps its event and its reason.
 async fn assert_held_window_stays_not_sealed(cluster: &TestCluster, selection: &str) {
     cluster.run(&format!("hold create claim {selection}")).await.assert_success();

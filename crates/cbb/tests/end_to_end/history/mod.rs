@@ -84,7 +84,7 @@ fn is_logged(verdict: &Value) -> bool {
     verdict["ranges"].as_array().unwrap().iter().all(|range| range["logged"] == true)
 }
 
-async fn wait_until_logged(cluster: &TestCluster, selection: &str) {
+pub async fn wait_until_logged(cluster: &TestCluster, selection: &str) {
     let probe = async || is_logged(&export_until(cluster, selection, "incident.cbb", "robot").await).then_some(());
     wait_until("the selection is logged", probe).await;
 }

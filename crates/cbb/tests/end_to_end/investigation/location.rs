@@ -115,3 +115,36 @@ async fn reads_the_next_pose_of_each_vehicle_of_a_bridge() {
         assert_eq!(verdicts, json!([["crossing"], ["leaving"], []]));
     }
 }
+
+#[tokio::test]
+async fn scoped_bundle_lacks_what_a_bridge_recorded_after_its_move() {
+    let robots = ["reporting", "silent"];
+    let cluster = start_with_robots("", &robots).await;
+    cluster.run("site create yard").await.assert_success();
+    cluster.run("token create reader --role investigator --site plant --output plant.toml").await.assert_success();
+    let observe = |event_type: &str| json!({"type": event_type, "observed": true, "subjects": ["acme/1"], "pose": {"x": 50, "y": 0, "heading": 0}});
+    for robot in robots {
+        record_event(&cluster, robot, observe("state")).await;
+    }
+    wait_for_event_age(&cluster, "", 1).await;
+    let selection = close_window(&cluster, Timestamp::now(), &robots).await + " --near 0,0,2";
+    record_event(&cluster, "reporting", observe("state")).await;
+    // The leaves of these entries then end before the move.
+    crate::history::wait_until_logged(&cluster, &close_window(&cluster, Timestamp::now(), &robots).await).await;
+    for robot in robots {
+        cluster.run(&format!("robot move {robot} --site yard")).await.assert_success();
+    }
+    let end = Timestamp::now() + jiff::SignedDuration::from_secs(2);
+    crate::harness::wait_until("no interval reaches the move", async || (Timestamp::now() > end).then_some(())).await;
+    for robot in robots {
+        record_with(&cluster, robot, "", &vec![observe("yard_state"); 1100]).await;
+    }
+
+    cluster.run(&format!("export {selection} --output incident.cbb --config plant.toml")).await.assert_success();
+    let types = list_bundle_entries(&cluster, |event| event.event_type().to_owned());
+    assert!(types.contains("state") && !types.contains("yard_state"), "{types:?}");
+    for source in [&selection, &format!("{selection} --config plant.toml"), OFFLINE] {
+        let answer = run_query(&cluster, source).await;
+        assert_eq!(json!([answer["elsewhere"], answer["unlocated"]]), json!([["reporting"], ["silent"]]), "{source}");
+    }
+}

@@ -19,6 +19,9 @@ mod starvation;
 pub mod stitching;
 mod unsaved;
 
+use std::collections::BTreeSet;
+
+use cbb_evidence::{DecodeOptions, Event, Serial, TrustRoot, verify_bundle};
 use jiff::Timestamp;
 use serde_json::Value;
 
@@ -87,4 +90,12 @@ pub fn list_types(events: &Value) -> Vec<String> {
 pub fn list_reasons(answer: &Value) -> Vec<String> {
     let describe = |row: &Value| format!("{} {}", row["robot"].as_str().unwrap(), row["reason"].as_str().unwrap());
     answer["incomplete"].as_array().unwrap().iter().map(describe).collect()
+}
+
+/// Returns `get_field` of every entry in `incident.cbb`, also of those that its answer does not list.
+fn list_bundle_entries(cluster: &TestCluster, get_field: impl Fn(Event<'_>) -> String) -> BTreeSet<String> {
+    let read_file = |name| std::fs::read(cluster.get_path(name)).unwrap();
+    let trust_root = TrustRoot::from_json(&read_file("cluster/trust-root.json")).unwrap();
+    let bundle = verify_bundle(read_file("incident.cbb").into(), &trust_root, DecodeOptions::default(), &Serial);
+    bundle.unwrap().answer.loaded_events().map(get_field).collect()
 }

@@ -2,15 +2,15 @@
 //! The window is from second 10 to second 14.
 
 use cbb_causality::RECEIPT_DELAY_NS;
-use cbb_evidence::{Answer, DefectRecord, Interval, Reason, Redaction};
+use cbb_evidence::{Answer, DefectRecord, Interval, Placement, Reason, Redaction};
 use cbb_format::system::SystemEvent;
 use cbb_merkle::LogProofs;
 
 use super::Suite;
 use crate::location::{create_robot, record_reports};
 use crate::recorder::{evaluate_all, export_answer, parse, select};
-use crate::robot::{Input, Robot};
-use crate::{MILLISECOND, SECOND, at};
+use crate::robot::{Input, Robot, SITE};
+use crate::{MILLISECOND, SECOND, START, at};
 
 fn get_brake_interval(robot: Robot) -> Interval {
     let answer = evaluate_all(&[robot], select(10_000, 14_000));
@@ -166,6 +166,27 @@ fn bridge_is_elsewhere_only_if_the_next_pose_of_each_vehicle_is_known() {
     assert_eq!(answer.get_summary().unlocated, ["late", "omitted"]);
 }
 
+/// A vehicle of each bridge has a pose before the window. The bridge moves to another site at 18 s.
+fn evaluate_departed_bridges() -> Answer {
+    let create = |(name, next_time): (_, Option<i64>)| {
+        create_robot(name, |robot| {
+            record_reports(robot, &[(9000, None, Some(-30)), (15_000, None, None)], &["vehicle"]);
+            record_reports(robot, next_time.map(|time| (time, None, Some(-40))).as_slice(), &["vehicle"]);
+            let stays = [(SITE, START, Some(at(18_000))), ("south", at(18_000), None)];
+            robot.record.placements = stays.map(|(site, from, to)| Placement { site: site.into(), from, to }).into();
+        })
+    };
+    let cases = [("after-move", Some(20_000)), ("before-move", Some(16_000)), ("omitted", None)];
+    evaluate_all(&cases.map(create), crate::location::select_disc())
+}
+
+#[test]
+fn location_of_a_bridge_depends_on_no_entry_after_its_departure() {
+    let answer = evaluate_departed_bridges();
+    assert_eq!(answer.get_summary().elsewhere, ["before-move"]);
+    assert_eq!(answer.get_summary().unlocated, ["after-move", "omitted"]);
+}
+
 /// Each robot is enrolled again at 29 s, on a monotonic clock that started at 0 s, and declares a loss at 31 s.
 fn evaluate_losses_of_new_chains() -> Answer {
     let create = |(name, start): (&str, i64)| {
@@ -234,6 +255,7 @@ impl Suite {
             ("crossed-fork-0", "A fork that a segment of one branch crosses", evaluate_crossed_fork(0)),
             ("crossed-fork-1", "The same fork, crossed by the other branch", evaluate_crossed_fork(1)),
             ("next-vehicle-poses", "Vehicles whose next pose is late or omitted", evaluate_next_vehicle_poses()),
+            ("departed-bridges", "Bridges that move to another site after the window", evaluate_departed_bridges()),
             ("late-vehicles", "Vehicles in and after the window", evaluate_late_vehicles()),
         ] {
             self.accept(name, description, 0, export_answer(&answer, Redaction::default(), &LogProofs::default()));
