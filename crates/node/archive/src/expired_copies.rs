@@ -1,14 +1,15 @@
 //! Finds the records that a robot has sent again after retention deleted them, as from an old image.
 //!
-//! A tombstone has no interior hashes, so the store keeps such a record as another branch. The transparency log still has
-//! the last hash of each leaf, which proves that a record and its ancestors were received before the cutoff.
+//! A tombstone has no interior hashes, so the store keeps such a record as another branch, or in the stream of a revoked key.
+//! The transparency log still has the last hash of each leaf, which proves that a record and its ancestors were received
+//! before the cutoff.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_format::system::is_system_type;
 use cbb_format::{
-    ChainRange, DecodedSegment, Hash, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary,
-    SummaryFlags, Timestamp,
+    ChainRange, DecodedSegment, Hash, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey,
+    Summary, SummaryFlags, Timestamp,
 };
 use cbb_platform::WorkClass;
 
@@ -35,8 +36,12 @@ impl Context {
         cutoff: Timestamp,
     ) -> Result<BTreeMap<ChainRange, u32>, ArchiveError> {
         let is_tombstone = |summary: &Summary| summary.flags.intersects(SummaryFlags::EXPIRED);
-        let tombstones = self.store.find_blocks(&stream, SequenceRange::ALL, is_tombstone).await?;
-        let deleted = SequenceSet::from_iter(tombstones.iter().map(|summary| summary.range.sequences));
+        let (sealed_stream, mut deleted) = (StreamKey { class: StreamClass::Sealed, ..stream }, SequenceSet::default());
+        let held = SequenceSet::from_iter(self.store.get_ranges(&stream).iter().map(|range| range.sequences));
+        for &sequences in held.get_ranges() {
+            let tombstones = self.store.find_blocks(&sealed_stream, sequences, is_tombstone).await?;
+            tombstones.iter().for_each(|summary| deleted.insert(summary.range.sequences));
+        }
         let mut ranges = self.store.list_hot_ranges(&stream, Timestamp::MAX).await?;
         for (branch, extent) in self.store.list_extents(&stream).await? {
             ranges.extend((extent.summary.received_at >= cutoff).then_some((branch, extent.summary.range.sequences)));

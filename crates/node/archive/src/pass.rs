@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use cbb_format::limits::MAX_LEAF_SPAN_NS;
 use cbb_format::{
-    SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags, Timestamp, widen_to_salt_runs,
+    SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags, Timestamp,
+    widen_to_salt_runs,
 };
 use cbb_storage::cold::Extent;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -140,7 +141,7 @@ impl Context {
             stream_plan.expired.insert(range);
             stream_plan.boundaries.insert(SequenceRange::new(range.last, range.last));
         }
-        if status.is_forked && plan.default_cutoff.is_some() {
+        if (status.is_forked || stream.class == StreamClass::AfterRevocation) && plan.default_cutoff.is_some() {
             let (mut copies, held) = (self.find_expired_copies(stream, cutoff).await?, &stream_plan.held);
             copies
                 .retain(|range, _| !held.payloads.overlaps(range.sequences) && !held.headers.overlaps(range.sequences));

@@ -19,6 +19,8 @@ use crate::{AppState, HttpError, Json, Principal};
 const MAX_CONCURRENT_SEGMENTS: usize = 64;
 const EXPIRED_CAUSE: &str = "retention has deleted the entries at these sequences; \
     if the spool has other events there, or to store them again, add --include-expired";
+const UNKNOWN_CAUSE: &str = "the entries at these sequences are in the archive, which is unavailable; \
+    repeat the command later, or add --include-expired to store a possible copy";
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(salvage_segments))
@@ -57,6 +59,7 @@ async fn salvage_segments(
         match expiry {
             ExpiryMatch::Saved | ExpiryMatch::Proven => Ok(()),
             ExpiryMatch::Probable if !include_expired => Err(SubmitError::Invalid(EXPIRED_CAUSE.into())),
+            ExpiryMatch::Unknown if !include_expired => Err(SubmitError::Invalid(UNKNOWN_CAUSE.into())),
             _ => replica.submit_segment(robot.id, segment, user).await.map(drop),
         }
     };

@@ -32,7 +32,8 @@ pub use range::{ChainRange, SequenceRange, SequenceSet, StreamClass, StreamKey};
 pub use schema::{ChannelSchema, SchemaDefinition};
 pub use seal::{BoundingBox, Seal, SealBody};
 pub use segment::{
-    Compression, DecodedSegment, Segment, SegmentBuilder, decode_batch, decode_run, row_flags, widen_to_salt_runs,
+    Compression, DecodedSegment, Segment, SegmentBuilder, decode_batch, decode_run, row_flags, slice_segment,
+    widen_to_salt_runs,
 };
 pub use stored_record::{CitationDigest, RecordMetadata, StoredRecord, UncheckedMetadata};
 pub use summary::{AnchorSummary, ClockReading, NameHash, Summary, SummaryFlags};

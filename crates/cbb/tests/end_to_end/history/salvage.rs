@@ -42,7 +42,7 @@ async fn salvage_of_an_old_copy_revives_no_expired_payload() {
 
 #[tokio::test]
 async fn next_pass_deletes_the_expired_backlog_of_an_old_image() {
-    for settings in [DIRECTORY_ARCHIVE, NO_ARCHIVE] {
+    for (settings, is_revoked) in [(DIRECTORY_ARCHIVE, false), (NO_ARCHIVE, false), (DIRECTORY_ARCHIVE, true)] {
         let (cluster, start) = (start_with_robots(settings, &["cart"]).await, Timestamp::now());
         record_with(&cluster, "cart", "", &[]).await;
         record_with(&cluster, "cart", "--offline", &create_events("lidar")).await;
@@ -52,6 +52,9 @@ async fn next_pass_deletes_the_expired_backlog_of_an_old_image() {
         cluster.run("retention set --other-types --max-age 1d").await.assert_success();
         advance_clocks(&cluster, 2).await;
         cluster.run("retention apply").await.assert_success();
+        if is_revoked {
+            cluster.run("robot revoke cart --reason stolen").await.assert_success();
+        }
 
         record_with(&cluster, "image", "", &[json!({"type": "impact", "payload": 2})]).await;
         let is_deleted = async || {
@@ -110,4 +113,58 @@ async fn salvage_supplies_the_destroyed_blocks_of_an_object() {
     archive_everything(&cluster).await;
     erase_stores(&cluster).await;
     assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), expected);
+}
+
+#[tokio::test]
+async fn resend_after_a_revocation_stores_only_the_unsaved_entries() {
+    let cluster = TestCluster::start_with(3, NO_ARCHIVE).await;
+    let mut robot = crate::ingest::raw_robot::RawRobot::enroll(&cluster, "cart").await;
+    robot.record_events(18, "a");
+    let mut fork = robot.clone();
+    robot.record_events(2, "a");
+    fork.record_events(2, "b");
+    let selection = "--site plant --from 2000-01-01T00:00:00Z --to 2100-01-01T00:00:00Z";
+    let mut connection = robot.connect(0).await;
+    connection.upload(robot.genesis_segment.clone()).await.unwrap();
+    for (first, last) in [(2, 6), (7, 10), (16, 22)] {
+        connection.upload(robot.build_segment(first, last)).await.unwrap();
+    }
+    cluster.run("robot revoke cart --reason wreck").await.assert_success();
+    cluster.run("retention set --other-types --max-age 1d").await.assert_success();
+    advance_clocks(&cluster, 2).await;
+
+    let mut connection = robot.connect(0).await;
+    for (sender, first, last) in [(&robot, 2, 6), (&robot, 4, 8), (&robot, 5, 12), (&fork, 21, 22)] {
+        let expected = cbb_format::SequenceRange::new(first, last);
+        assert_eq!(connection.upload(sender.build_segment(first, last)).await, Ok(expected));
+    }
+    cluster.run("retention apply").await.assert_success();
+    let answer = run_query(&cluster, selection).await;
+    let marked = answer["events"].as_array().unwrap().iter().filter(|event| event["after_revocation"] == true);
+    let mut sequences = Vec::from_iter(marked.map(|event| event["sequence"].as_u64().unwrap()));
+    sequences.sort_unstable();
+    assert_eq!(sequences, [11, 12, 21, 22]);
+    cluster.run("scrub").await.assert_success();
+    assert_eq!(export_and_verify(&cluster, selection).await["authentic"], true);
+}
+
+#[tokio::test]
+async fn revoked_robot_is_salvaged_while_the_archive_is_down() {
+    let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "lidar", "payload": 1})]).await;
+    cluster.run("robot salvage cart").await.assert_success();
+    restart_nodes(&cluster, |_| ()).await;
+    archive_everything(&cluster).await;
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "impact", "payload": 2})]).await;
+    cluster.run("robot revoke cart --reason wreck").await.assert_success();
+    let (_, marker_path) = find_files(&cluster, "/identity/").remove(0);
+    let (archive_path, moved_path) = (marker_path.ancestors().nth(2).unwrap(), cluster.get_path("unmounted"));
+    cluster.nodes.stop().await.unwrap();
+    std::fs::rename(archive_path, &moved_path).unwrap();
+    restart_nodes(&cluster, |_| ()).await;
+
+    cluster.run("robot salvage cart").await.assert_error(3, "repeat the command later");
+    assert_eq!(count_payloads(&cluster, start, "impact").await, 1);
+    std::fs::rename(moved_path, archive_path).unwrap();
+    cluster.run("robot salvage cart").await.assert_success();
 }

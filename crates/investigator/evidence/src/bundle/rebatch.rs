@@ -5,10 +5,11 @@
 
 use bytes::Bytes;
 use cbb_format::limits::MAX_SEGMENT_SEALS;
+pub(super) use cbb_format::slice_segment;
 use cbb_format::system::{self, is_system_type};
 use cbb_format::{
-    ClockReading, Compression, DecodedSegment, Entry, FormatError, Hash, Payload, Segment, SegmentBuilder,
-    SequenceRange, SequenceSet, StreamClass, widen_to_salt_runs,
+    ClockReading, Compression, DecodedSegment, Entry, FormatError, Payload, Segment, SegmentBuilder, SequenceRange,
+    SequenceSet, StreamClass, widen_to_salt_runs,
 };
 
 use super::Redaction;
@@ -211,18 +212,4 @@ impl GroupWriter {
         }
         Ok(self.builder.finish(Compression::default()))
     }
-}
-
-/// Returns the entries and seals of `segment` that are among `sequences`, which follow `previous_hash`.
-pub(super) fn slice_segment(
-    segment: &Segment,
-    sequences: SequenceRange,
-    previous_hash: Hash,
-) -> Result<Bytes, FormatError> {
-    let mut decoded = DecodedSegment::default();
-    decoded.decode_unverified(segment)?;
-    let mut builder = SegmentBuilder::new(segment.chain, sequences.first, previous_hash);
-    decoded.iter_entries().filter(|it| sequences.contains(it.header.sequence)).for_each(|it| builder.push_entry(&it));
-    segment.seals.iter().filter(|it| sequences.contains(it.body.sequence)).for_each(|it| builder.push_seal(it));
-    Ok(builder.finish(Compression::default()))
 }

@@ -5,6 +5,7 @@ mod holes;
 mod pipeline;
 mod proposals;
 mod registration;
+mod revoked_copies;
 mod session;
 mod session_table;
 mod stored_proofs;

@@ -221,7 +221,7 @@ async fn process_batch(
         match context.accept_routine_segment(verdict) {
             Ok(record) => {
                 accepted.push(upload);
-                records.push(record);
+                records.push((record.get_summary().range, record));
             }
             // Findings and registrations wait for the control plane, so they must not hold up the batch.
             Err(verdict) => {
@@ -231,7 +231,14 @@ async fn process_batch(
                 context.tasks.spawn(async move {
                     let context = task_context;
                     let Session { robot, description, .. } = &*upload.session;
-                    match context.resolve_verdict(*robot, &upload.bytes, *verdict, Origin::Robot, description).await {
+                    let resolve = async {
+                        let record = context
+                            .resolve_verdict(*robot, &upload.bytes, *verdict, Origin::Robot, description)
+                            .await?;
+                        let (range, result) = (record.get_summary().range, context.save_originals(record).await);
+                        Ok((range, result.map_err(|error| context.create_unavailable_refusal(error.to_string()))?))
+                    };
+                    match resolve.await {
                         Ok(record) => save_uploads(&context, class, vec![upload], vec![record], Instant::now()).await,
                         Err(refusal) => {
                             upload.refuse(&context, refusal);
@@ -252,19 +259,20 @@ fn release_uploads(context: &Context, class: UploadClass, uploads: Vec<Upload>) 
     }
 }
 
+/// `records` has, for each of `uploads`, the range to acknowledge and the record to save.
 async fn save_uploads(
     context: &Arc<Context>,
     class: UploadClass,
     uploads: Vec<Upload>,
-    records: Vec<StoredRecord>,
+    records: Vec<(ChainRange, StoredRecord)>,
     started_at: Instant,
 ) {
     let (priority, lane_stats) = match class {
         UploadClass::Live => (Priority::Live, &context.stats.live),
         UploadClass::Prioritized | UploadClass::Backlog => (Priority::Bulk, &context.stats.backlog),
     };
-    let ranges: Vec<_> =
-        records.iter().map(|record| (record.get_summary().stream.chain, record.get_summary().range)).collect();
+    let (ranges, records): (Vec<_>, Vec<_>) =
+        records.into_iter().map(|(range, record)| ((record.get_summary().stream.chain, range), record)).unzip();
     let mut has_no_quorum = false;
     let answer_upload = |index: usize, outcome: Result<(), WriteError>| {
         has_no_quorum |= matches!(outcome, Err(WriteError::NoQuorum(_)));
@@ -332,7 +340,7 @@ impl Context {
             Refusal::Unavailable { cause, .. } | Refusal::Deferred { cause, .. } => SubmitError::Unavailable(cause),
         })?;
         let range = record.get_summary().range;
-        self.save_records(vec![record]).await?;
+        self.save_records(vec![self.save_originals(record).await?]).await?;
         Ok(range)
     }
 }

@@ -22,6 +22,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// How a segment relates to what retention has left. Over several replicas, the greatest holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ExpiryMatch {
+    /// The entries at its sequences are in the archive, which does not answer.
+    Unknown,
     /// It has no expired entry, or it contradicts them.
     None,
     /// It has no seal, or that of a revoked key, and a majority of the replicas can read its entries as sealed. Saving it
@@ -90,14 +92,28 @@ async fn match_stream(store: &Store, summary: Summary, matches_unexpired: bool) 
 pub(super) fn register_handler(node: &Arc<Node>) {
     crate::operations::register(node, |node, MatchExpiredEntries(candidates)| async move {
         let mut matches = vec![ExpiryMatch::None; candidates.len()];
+        // Each read of a hung archive takes its whole timeout, so the first failure stands for the later ones.
+        let mut is_archive_down = false;
         for (candidate, result) in candidates.into_iter().zip(&mut matches) {
             let Some(Candidate { summary, has_other_class }) = candidate else { continue };
             // A copy can lack the seals of its original, or arrive after its key was revoked.
             for class in [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed] {
                 let summary = Summary { stream: StreamKey { class, ..summary.stream }, ..summary.clone() };
-                let is_archived = node.store.get_archived_sequences(&summary.stream).overlaps(summary.range.sequences);
+                let (stream, sequences) = (summary.stream, summary.range.sequences);
+                if !node.store.get_ranges(&stream).iter().any(|range| range.sequences.contains(sequences.last)) {
+                    continue;
+                }
+                let is_archived = node.store.get_archived_sequences(&stream).overlaps(sequences);
                 let matches_unexpired = has_other_class && class == StreamClass::Sealed;
-                let found = match match_stream(&node.store, summary, matches_unexpired).await {
+                let outcome = match is_archived && is_archive_down {
+                    true => Ok(ExpiryMatch::Unknown),
+                    false => match_stream(&node.store, summary, matches_unexpired).await,
+                };
+                let found = match outcome {
+                    Ok(ExpiryMatch::Unknown) | Err(StoreError::Archive { .. }) => {
+                        (*result, is_archive_down) = (ExpiryMatch::Unknown, true);
+                        break;
+                    }
                     // The object is beyond repair, so the segment may be the last copy of its unexpired events.
                     Err(StoreError::Corrupt { .. }) if is_archived => ExpiryMatch::None,
                     result => result.map_err(|error| error.to_string())?,
@@ -140,8 +156,12 @@ pub async fn match_expired_entries(
     let replies = call_replicas(node, &[shard], &request, CALL_TIMEOUT).await?;
     for (index, result) in matches.iter_mut().enumerate() {
         let found = replies.values().filter_map(|reply| reply.get(index).copied());
-        let has_majority = found.clone().filter(|it| *it == ExpiryMatch::Saved).count() > shard.replicas.len() / 2;
-        *result = found.filter(|it| has_majority || *it != ExpiryMatch::Saved).max().unwrap_or(ExpiryMatch::None);
+        let found = found.filter(|it| *it != ExpiryMatch::Unknown);
+        let is_majority = |reply_count| reply_count > shard.replicas.len() / 2;
+        let is_known = is_majority(found.clone().count());
+        let is_saved = is_majority(found.clone().filter(|it| *it == ExpiryMatch::Saved).count());
+        let greatest = found.filter(|it| is_saved || *it != ExpiryMatch::Saved).max();
+        *result = greatest.filter(|_| is_known).unwrap_or(ExpiryMatch::Unknown);
     }
     Ok(matches)
 }

@@ -6,6 +6,7 @@ mod decoder;
 mod envelope;
 mod hashing;
 mod section;
+mod slice;
 mod verification;
 
 pub use builder::SegmentBuilder;
@@ -13,6 +14,7 @@ pub use concealment::widen_to_salt_runs;
 pub use decoder::DecodedSegment;
 pub use envelope::Segment;
 pub use section::Compression;
+pub use slice::slice_segment;
 pub use verification::{decode_batch, decode_run};
 
 /// The bits of the flags varint that starts each row of the header section. The common ones fit
