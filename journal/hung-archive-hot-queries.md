@@ -8,9 +8,16 @@
 **Cause.** Since one unreadable object costs only its own events, a query reads each extent by itself after a failure. Every
 read, in every attempt and context round, waited 8 s.
 
-**Fix.** Each node reads the archive's marker every 2 s. Once that has gone unanswered for 8 s, reads wait 250 ms, until any
-reply arrives. A slow store and a single hung object keep the full timeout.
+**Fix.** Each node reads the archive's marker every 2 s. Once that has gone unanswered for 8 s, reads wait 250 ms, until a
+reply arrives within 8 s. A further test found three faults in the first version:
 
-**Test.** `reads_fail_quickly_only_while_the_store_is_silent`.
+| Fault | Correction |
+|---|---|
+| A reply after 10 s ended the silence, and a query took 85 s. b6ae856 took 32 s | Only a reply within the timeout counts |
+| If only the marker replied, each read of a hung object waited 8 s | After one such read, that object's reads fail at once for 2 s. Other objects keep the full timeout |
+| The short timeout outlasted an outage by up to 17 s, because the marker's last request stayed unanswered | A new request starts every 2 s beside it |
 
-**Still open.** A further test showed 85 s or more if each reply takes 10 s, or only the marker replies, since a reply ends the silence. b6ae856 took 32 s.
+With named pipes in place of all objects, a hot query now takes 7 s, against 14 s before and 16 s on b6ae856.
+
+**Test.** `reads_fail_quickly_only_while_the_store_is_silent`, `reads_fail_quickly_while_the_marker_replies_after_their_timeout`,
+`repeated_reads_of_a_hung_object_share_one_timeout_and_affect_no_other`, `unanswered_read_of_the_marker_does_not_prolong_an_outage`.

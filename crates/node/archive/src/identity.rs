@@ -107,8 +107,12 @@ impl Context {
 /// Keeps [`crate::ArchiveStats::access_error`] current.
 pub(crate) async fn monitor_identity(context: Arc<Context>) {
     loop {
+        let result = match context.cluster.get_archive_id() {
+            Some(_) => context.objects.poll_location(CHECK_INTERVAL).await,
+            None => context.check_identity().await,
+        };
         // Other conditions of the status already name a missing majority.
-        let error = context.check_identity().await.err().filter(|it| !matches!(it, ArchiveError::Unconfirmed(_)));
+        let error = result.err().filter(|it| !matches!(it, ArchiveError::Unconfirmed(_)));
         context.stats.lock().access_error = error.map(|error| error.to_string());
         tokio::time::sleep(CHECK_INTERVAL).await;
     }

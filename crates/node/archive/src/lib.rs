@@ -31,6 +31,7 @@ mod repair;
 mod retention;
 mod salts;
 mod scrub;
+mod stalled_objects;
 mod unit_reader;
 mod versions;
 mod watchdog;

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::direct_upload::upload_directly;
 use crate::identity::get_marker_path;
+use crate::stalled_objects::StalledObjects;
 use crate::versions::VersionListing;
 use crate::{ArchiveError, Backend};
 
@@ -84,8 +85,9 @@ pub(crate) struct Objects {
     superseded_versions: Mutex<BTreeSet<ObjectName>>,
     marker_permits: Arc<Semaphore>,
     object_permits: Arc<Semaphore>,
-    /// The start of the first read of the marker since the last reply. That read is repeated every few seconds.
+    /// The start of the first read of the marker since the last reply within [`READ_TIMEOUT`]. That read is repeated every 2 s.
     silence_start: Mutex<Option<Instant>>,
+    stalled_objects: StalledObjects,
     /// Grows with each step of a pass, an import or a scrub.
     pub progress_count: AtomicU64,
 }
@@ -104,6 +106,7 @@ impl Objects {
             marker_permits: Semaphore::new(MAX_BLOCKED_MARKER_READS).into(),
             object_permits: Semaphore::new(MAX_BLOCKED_OBJECT_READS).into(),
             silence_start: Mutex::default(),
+            stalled_objects: StalledObjects::default(),
             progress_count: AtomicU64::default(),
         }
     }
@@ -120,9 +123,12 @@ impl Objects {
             return Err(ArchiveError::Identity(reason.into()));
         }
         let path = get_marker_path(archive_id);
-        self.silence_start.lock().get_or_insert_with(Instant::now);
-        let read = self.read_marker(&path).inspect(|_| *self.silence_start.lock() = None);
-        let result = tokio::time::timeout(MARKER_TIMEOUT, read).await;
+        let start = Instant::now();
+        self.silence_start.lock().get_or_insert(start);
+        let result = tokio::time::timeout(MARKER_TIMEOUT, self.read_marker(&path)).await;
+        if start.elapsed() < READ_TIMEOUT {
+            *self.silence_start.lock() = None;
+        }
         match result.map_err(|_| describe_failure("read", &path, format!("no reply in {MARKER_TIMEOUT:?}")))? {
             Ok(()) => Ok(()),
             Err(Error::NotFound { .. }) => {
@@ -162,6 +168,18 @@ impl Objects {
         match (self.get_archive_id)() {
             Some(id) => self.find_identity_marker(id).await,
             None => Ok(()),
+        }
+    }
+
+    /// Starts [`Objects::check_location`] every `interval`, and returns the first result. A request that was sent
+    /// during an outage can stay unanswered after it.
+    pub async fn poll_location(&self, interval: Duration) -> Result<(), ArchiveError> {
+        let mut checks = stream::FuturesUnordered::new();
+        loop {
+            checks.push(self.check_location());
+            if let Ok(Some(result)) = tokio::time::timeout(interval, checks.next()).await {
+                return result;
+            }
         }
     }
 
@@ -313,8 +331,9 @@ impl Objects {
         };
         let is_hung = self.silence_start.lock().is_some_and(|start| start.elapsed() >= READ_TIMEOUT);
         let timeout = if is_hung { OUTAGE_READ_TIMEOUT } else { READ_TIMEOUT };
-        (tokio::time::timeout(timeout, read_twice.inspect(|_| *self.silence_start.lock() = None)).await)
-            .unwrap_or_else(|_| Err(ColdError::Unavailable(describe(format!("no reply in {timeout:?}")))))
+        let read = read_twice.inspect(|_| *self.silence_start.lock() = None);
+        let result = self.stalled_objects.run_read(&object.path, timeout, read).await;
+        result.unwrap_or_else(|reason| Err(ColdError::Unavailable(describe(reason))))
     }
 
     /// Reads all of exactly the version `object`, and returns whether it had a bad sector. A missing one counts as damaged.
@@ -500,14 +519,59 @@ mod tests {
         assert_eq!(objects.read_range(&intact_object, 0..4).await.unwrap(), "data");
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn reads_fail_quickly_only_while_the_store_is_silent() {
+    /// Returns a store, its object, and a function that sets the delay of its reads in seconds.
+    async fn create_throttled_store() -> (Objects, ObjectName, impl Fn(u64)) {
         let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
-        let set_delay = |seconds| store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(seconds));
         let objects = Objects::new(Backend::new_shared(store.clone(), "fleet"), || Some(1), Duration::ZERO);
         objects.write_identity_marker(1).await.unwrap();
         let object = objects.upload("object".into(), "data".into()).await.unwrap();
+        (objects, object, move |seconds| store.config_mut(|it| it.wait_get_per_call = Duration::from_secs(seconds)))
+    }
 
+    #[tokio::test(start_paused = true)]
+    async fn reads_fail_quickly_while_the_marker_replies_after_their_timeout() {
+        let (objects, object, set_delay) = create_throttled_store().await;
+        set_delay(10);
+        objects.check_location().await.unwrap();
+        let start = Instant::now();
+        objects.read_range(&object, 0..4).await.unwrap_err();
+        assert!(start.elapsed() < HEDGE_DELAY);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeated_reads_of_a_hung_object_share_one_timeout_and_affect_no_other() {
+        let (objects, object, set_delay) = create_throttled_store().await;
+        let other_object = objects.upload("other".into(), "data".into()).await.unwrap();
+        set_delay(900);
+        let start = Instant::now();
+        for _ in 0..5 {
+            objects.read_range(&object, 0..4).await.unwrap_err();
+        }
+        assert!(start.elapsed() < 2 * READ_TIMEOUT);
+        set_delay(crate::stalled_objects::RETRY_DELAY.as_secs());
+        assert_eq!(objects.read_range(&other_object, 0..4).await.unwrap(), "data");
+        // A read that its caller cancels early shows no stall.
+        tokio::time::timeout(HEDGE_DELAY, objects.read_range(&object, 0..4)).await.unwrap_err();
+        assert_eq!(objects.read_range(&object, 0..4).await.unwrap(), "data");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unanswered_read_of_the_marker_does_not_prolong_an_outage() {
+        let (objects, object, set_delay) = create_throttled_store().await;
+        set_delay(900);
+        let read_after_outage = async {
+            tokio::time::sleep(READ_TIMEOUT).await;
+            set_delay(1);
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            objects.read_range(&object, 0..4).await
+        };
+        let (_, result) = tokio::join!(objects.poll_location(Duration::from_secs(2)), read_after_outage);
+        assert_eq!(result.unwrap(), "data");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_fail_quickly_only_while_the_store_is_silent() {
+        let (objects, object, set_delay) = create_throttled_store().await;
         set_delay(900);
         objects.check_location().await.unwrap_err();
         let start = Instant::now();
