@@ -127,7 +127,8 @@ pub async fn create_backup(node: &Node, is_confirmed: bool) -> Result<Vec<u8>, C
         authority: node.identity.get().membership.authority.clone(),
         keys: BTreeMap::new(),
     };
-    let calls = state.nodes.iter_members().map(|member| node.mesh.call(member.id, &ReadKeys, PEER_TIMEOUT));
+    let calls =
+        state.nodes.iter_members().map(|member| node.mesh.call_with_retries(member.id, &ReadKeys, PEER_TIMEOUT));
     for (member, response) in state.nodes.iter_members().zip(join_all(calls).await) {
         let keys = response.ok().and_then(Result::ok).unwrap_or_else(|| {
             backup.unreachable_nodes.push(member.name.clone());

@@ -22,7 +22,7 @@ use crate::{FrameReader, FrameWriter, TlsIdentity};
 const MAX_QUEUED_BYTES: usize = 48 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a failure, calls fail at once for this long before the next connection attempt.
-const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+pub(super) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A connection is replaced when a call times out and no response has arrived for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 

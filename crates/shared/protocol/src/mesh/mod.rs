@@ -271,6 +271,25 @@ impl Mesh {
         self.call_with_attachment(node, request, Vec::new(), timeout).map(|result| result.map(|(response, _)| response))
     }
 
+    /// As [`Mesh::call`], for an idempotent `request`. Repeats it after each failed connection until `timeout` has elapsed,
+    /// since a connection to a healthy node can be stale: the node has restarted, or no longer accepts its key.
+    pub async fn call_with_retries<R: Rpc>(
+        &self,
+        node: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response, RpcError> {
+        let start = tokio::time::Instant::now();
+        loop {
+            match self.call(node, request, timeout).await {
+                Err(RpcError::Unreachable { .. }) if start.elapsed() < timeout => {
+                    tokio::time::sleep(caller::RECONNECT_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
     /// As [`Mesh::call`]. The handler receives the concatenation of `attachment`.
     pub fn call_with_attachment<R: Rpc>(
         &self,

@@ -60,6 +60,22 @@ async fn refuses_unregistered_caller_and_unpinned_server() {
 }
 
 #[tokio::test]
+async fn retries_a_call_whose_connection_has_a_retired_key() {
+    let ((first, first_peer), (second, second_peer)) = (start_node(1).await, start_node(2).await);
+    let new_key = SigningKey::from_seed([9; 32]);
+    first.set_keys(new_key.clone(), &[first.get_key()]);
+    first.set_peers([first_peer.clone(), second_peer]);
+    // As after a rollback, the peer first accepts only the former key, and then only the current one.
+    for public_keys in [first_peer.public_keys.clone(), vec![new_key.get_public_key()]] {
+        second.set_peers([Peer { public_keys, ..first_peer.clone() }]);
+        assert_eq!(first.call_with_retries(NodeId(2), &Echo(7), TIMEOUT).await, Ok((NodeId(1), 7)));
+    }
+    second.set_peers([]);
+    let result = first.call_with_retries(NodeId(2), &Echo(7), Duration::from_millis(300)).await;
+    assert!(matches!(result, Err(RpcError::Unreachable { .. } | RpcError::Timeout { .. })), "{result:?}");
+}
+
+#[tokio::test]
 async fn identifies_robot_by_its_tls_key() {
     let (mesh, peer) = start_node(1).await;
     let (sender, mut connections) = tokio::sync::mpsc::unbounded_channel();
