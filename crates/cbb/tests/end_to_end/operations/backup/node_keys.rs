@@ -4,10 +4,10 @@ use jiff::Timestamp;
 use serde_json::Value;
 
 use super::{destroy_node, enroll_robot, record_event, restore_cluster, start_nodes};
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, list_field, wait_until};
 use crate::operations::list_nodes;
 use crate::robot_faults::copy_directory;
-use crate::robot_session::select_since;
+use crate::robot_session::{list_finding_kinds, run_agent, run_query, select_since};
 
 async fn rotate_node_keys(cluster: &TestCluster) {
     for id in 1..=3 {
@@ -40,21 +40,45 @@ async fn surviving_disks_return_the_audit_entries_of_later_node_keys() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the robot pins lost keys")]
-async fn known_issue_robot_that_pins_only_later_node_keys_uploads_after_a_total_loss() {
+async fn robot_that_pins_only_lost_node_keys_uploads_its_spool_once_it_has_the_new_keys() {
     let cluster = TestCluster::start_with(3, "[archive]\ndirectory = '../..'\n").await;
     cluster.run("backup --output backup").await.assert_success();
     rotate_node_keys(&cluster).await;
-    enroll_robot(&cluster, "cart").await;
-    let pinned_keys = list_public_keys(&cluster).await;
+    let (robots, start) = (["cart", "door"], Timestamp::now());
+    for robot in robots {
+        enroll_robot(&cluster, robot).await;
+        record_event(&cluster, robot, "archived").await;
+        run_agent(&cluster, robot, "", r#"{"command": "rotate_key"}"#).await.assert_success();
+    }
+    let lost_keys = list_public_keys(&cluster).await;
+    wait_until("every replica has the events", async || {
+        (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(())
+    })
+    .await;
     cluster.run("archive run --all").await.assert_success();
     for index in 0..3 {
         destroy_node(&cluster, index).await;
     }
     restore_cluster(&cluster).await;
+    for robot in robots {
+        let output = run_agent(&cluster, robot, "--drain-timeout 1", r#"{"type": "spooled"}"#).await;
+        assert_eq!(output.status, 3, "{output:?}");
+    }
 
-    assert_eq!(list_public_keys(&cluster).await, pinned_keys, "the robot pins lost keys");
-    record_event(&cluster, "cart", "brake").await;
+    // The two procedures of docs/operations.md.
+    enroll_robot(&cluster, "cart").await;
+    let config_path = cluster.get_path("door/robot.toml");
+    let mut config = std::fs::read_to_string(&config_path).unwrap();
+    for (lost_key, new_key) in lost_keys.iter().zip(list_public_keys(&cluster).await) {
+        config = config.replace(lost_key.as_str().unwrap(), new_key.as_str().unwrap());
+    }
+    std::fs::write(config_path, config).unwrap();
+    for robot in robots {
+        run_agent(&cluster, robot, "", "").await.assert_success();
+        let answer = run_query(&cluster, &format!("{} --robot {robot}", select_since(start))).await;
+        assert_eq!(list_field(&answer["events"], "type"), ["archived", "spooled"]);
+    }
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
 }
 
 #[tokio::test]
