@@ -16,12 +16,22 @@ The first fix moved only a chain that both robots had, because verifiers reject 
 an export takes a later roster if the first one disagrees with the registry. A retired robot with another name for the old chains was rejected
 on paper: `--robot` and holds would miss it, and a key can belong to only one robot.
 
-**Cost.** The Raft command `MergeRobotHistory`. The moved events can be labelled `late_witness`. If a chain is added, new exports of
+A first merge across sites and names was withdrawn after a test by a model. The second answers each of its three failures:
+
+| Failure | Rule now |
+|---|---|
+| A namesake at another site took over the robot and its payloads | The two must share a key, or the new one must be in the old one's last site. The enrolment becomes a move, and must not be dated before the restore |
+| Entries from before the enrolment left the site whose hold kept them | Each such hold is copied to the old sites, for that robot |
+| A genesis entry with the old name failed every query | Robots with different names are never merged |
+
+Fixed locations are merged too, and the last one ends at the next move. A robot that cannot be merged gets a placeholder in its old sites,
+without keys or chains, so that every query, search and bundle names it as incomplete. It has a new id, so nothing reads the old records under it.
+
+**Cost.** Four Raft commands. The moved events can be labelled `late_witness`. If a chain, a site or a location is added, new exports of
 windows before the node's return can be labelled `late_roster`.
 
-**Still open.** Merging across sites and names was built, and withdrawn after a test by a model. A namesake at another site took over the
-robot and its payloads; entries from before the enrolment left the site whose hold kept them; and a genesis entry with the old name failed
-every query. `known_issue_node_that_was_declared_lost_hides_the_events_of_another_site` shows it. Fixed locations are not merged.
+**Still open.** The events of a robot whose name or key now belongs to another robot are not served. Its genesis entry fixes both, and the
+registry, rosters and bundles allow each only once.
 
-**Test.** The three `node_that_was_declared_lost_returns_the_events_of_*`, and
-`robot_that_was_enrolled_again_takes_over_its_old_chains_keys_and_findings`.
+**Test.** The four `node_that_was_declared_lost_returns_the_events_of_*`, `answers_name_a_robot_whose_name_another_site_has_taken_after_a_restore`,
+the last three tests of `superseded.rs` in `cbb-control-state`, and `known_issue_namesake_at_another_site_hides_the_events_of_a_lost_node`.

@@ -129,23 +129,24 @@ async fn propose_commands(control: &Control, commands: Vec<Command>) -> Result<(
     Ok(())
 }
 
-/// Returns a report for each robot of `superseded` whose events no query can find.
+/// Returns a placeholder and a report for each robot of `superseded` whose events no query can find.
 fn report_unrecovered_robots(platform: &Platform, control: &Control, superseded: &ControlState) -> Vec<Command> {
     let (state, node) = (control.get_state(), control.get_node_id());
-    let mut robots = state.list_unrecovered_robots(superseded);
-    robots.retain(|old| {
-        state.find_successor(superseded, old).is_none_or(|robot| old.chains.iter().any(|it| !robot.has_chain(it.id)))
-    });
-    let reports = robots.into_iter().map(|old| {
+    let mut commands = Vec::new();
+    for old in state.list_unrecovered_robots(superseded).into_iter().filter(|old| !state.is_merged(superseded, old)) {
         let detail = format!(
-            "before the restore, robot {:?} had id={}, which cannot be recovered; the disk of node {node} may hold events of it that are not served",
-            old.name, old.id
+            "before the restore, robot {:?} had id={}, which cannot be recovered; the disk of node {node} may hold events \
+             of it that are not served, and answers name it as {:?}",
+            old.name,
+            old.id,
+            old.format_placeholder_name()
         );
-        Command::ReportFinding(Box::new(Finding {
+        commands.extend(state.create_placeholder_command(superseded, old));
+        commands.push(Command::ReportFinding(Box::new(Finding {
             robot: state.robots.get_by_name(&old.name).map(|robot| robot.id),
             discriminator: old.id.0.into(),
             ..Finding::new(FindingKind::RecorderLoss, node, platform.clock.get_wall_time(), detail)
-        }))
-    });
-    reports.collect()
+        })));
+    }
+    commands
 }

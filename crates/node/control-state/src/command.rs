@@ -107,6 +107,14 @@ pub enum Command {
     RecoverNodeKeys(Box<Node>),
     /// Adds the earlier service and chains of a robot that was enrolled again after a restore. Idempotent.
     MergeRobotHistory { robot: RobotId, enrolled_at: i64, chains: Vec<RobotChain> },
+    /// Puts `sites` before those of a robot that was enrolled again after a restore, which makes that enrolment a move.
+    /// Idempotent.
+    PrependRobotSites { robot: RobotId, sites: Vec<SiteInterval> },
+    /// Inserts `locations` into those of `robot`, in the order of their `since`. Idempotent.
+    MergeFixedLocations { robot: RobotId, locations: Vec<FixedLocation> },
+    /// Registers a robot without keys or chains, which answers name in place of one that a restore could not recover.
+    /// It has no effect if a robot is called `name`.
+    AddPlaceholderRobot { name: String, site_history: Vec<SiteInterval>, retired_at: Option<i64> },
 }
 
 impl Command {
@@ -120,6 +128,9 @@ impl Command {
                 | Self::EnrollRobot(_)
                 | Self::RecoverRobots { .. }
                 | Self::MergeRobotHistory { .. }
+                | Self::PrependRobotSites { .. }
+                | Self::MergeFixedLocations { .. }
+                | Self::AddPlaceholderRobot { .. }
                 | Self::RegisterChain { .. }
                 | Self::RegisterProvenChain { .. }
                 | Self::AddRobotKey { .. }

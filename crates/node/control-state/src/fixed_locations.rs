@@ -18,10 +18,27 @@ pub struct FixedLocation {
     pub point: Option<Point>,
 }
 
+/// Returns the union of `own` and `other`, oldest first. At an equal `since`, that of `own` is in force.
+pub(crate) fn merge_locations(own: &[FixedLocation], other: &[FixedLocation]) -> Vec<FixedLocation> {
+    let mut locations = Vec::from_iter(other.iter().filter(|location| !own.contains(location)).chain(own).cloned());
+    locations.sort_by_key(|location| location.since);
+    locations
+}
+
 impl ControlState {
     /// Returns the locations that were registered for `robot`, oldest first.
     pub fn get_fixed_locations(&self, robot: RobotId) -> &[FixedLocation] {
         self.fixed_locations.get(&robot).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn merge_fixed_locations(
+        &mut self,
+        robot: RobotId,
+        locations: &[FixedLocation],
+    ) -> Result<(), CommandError> {
+        self.robots.get(robot).ok_or_else(|| CommandError::not_found("robot", robot))?;
+        self.fixed_locations.insert(robot, merge_locations(self.get_fixed_locations(robot), locations));
+        Ok(())
     }
 
     pub(crate) fn set_fixed_location(&mut self, robot: RobotId, location: FixedLocation) -> Result<(), CommandError> {

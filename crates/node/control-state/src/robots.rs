@@ -18,7 +18,7 @@ pub const DEFAULT_ROBOT_LOAD: u32 = 150;
 pub const MAX_KEYS_PER_ROBOT: usize = 4096;
 /// The most chains of one robot. Recorder robots have no limit.
 pub const MAX_CHAINS_PER_ROBOT: usize = 4096;
-/// The prefix of the names of recorder robots, which enrolment refuses.
+/// The prefix of the names of recorder and placeholder robots, which enrolment refuses.
 pub const RECORDER_NAME_PREFIX: &str = "cbb.";
 /// The reason for which a new enrolment revokes a robot's earlier keys.
 pub(crate) const REPLACEMENT_REASON: &str = "replaced by a new enrolment";
@@ -321,6 +321,20 @@ impl Robots {
         Ok(())
     }
 
+    pub(crate) fn prepend_sites(&mut self, id: RobotId, sites: Vec<SiteInterval>) -> Result<(), CommandError> {
+        let mut robot = self.get_mut(id)?.clone();
+        if robot.site_history.starts_with(&sites) {
+            return Ok(());
+        }
+        robot.site_history.splice(..0, sites);
+        if !robot.site_history.is_sorted_by_key(|site_interval| site_interval.since) {
+            return Err(CommandError::invalid("sites", format!("they do not precede those of robot {}", robot.name)));
+        }
+        robot.site_history.dedup_by_key(|site_interval| site_interval.site);
+        self.insert(robot);
+        Ok(())
+    }
+
     pub(crate) fn add_key(&mut self, id: RobotId, public_key: PublicKey, time: i64) -> Result<(), CommandError> {
         let key_id = public_key.get_id();
         if let Some(owner) = self.get_by_key_id(key_id) {
@@ -417,6 +431,34 @@ impl ControlState {
         }
         robots.iter().try_for_each(|robot| self.robots.set_shard(robot.id, shard))?;
         self.shards.change_load(shard, 0, robots.iter().map(Robot::get_active_load).sum())
+    }
+
+    pub(crate) fn add_placeholder_robot(
+        &mut self,
+        name: String,
+        site_history: Vec<SiteInterval>,
+        retired_at: Option<i64>,
+    ) -> Result<(), CommandError> {
+        if self.robots.get_by_name(&name).is_some() {
+            return Ok(());
+        }
+        let first = *site_history.first().ok_or_else(|| CommandError::invalid("robot", "it has no site"))?;
+        let shard = self.assign_shard(first.site, 0)?;
+        let robot = Robot {
+            id: self.get_next_robot_id(),
+            name,
+            is_recorder: false,
+            shard,
+            load: 0,
+            site_history,
+            keys: Vec::new(),
+            chains: Vec::new(),
+            enrolled_at: first.since,
+            retired_at,
+        };
+        self.shards.change_load(shard, 0, robot.get_active_load())?;
+        self.robots.insert(robot);
+        Ok(())
     }
 
     pub(crate) fn enroll_robot(&mut self, enrollment: Enrollment) -> Result<RobotId, CommandError> {

@@ -176,6 +176,11 @@ impl ControlState {
             Command::MergeRobotHistory { robot, enrolled_at, chains } => {
                 self.robots.merge_history(robot, enrolled_at, &chains)
             }
+            Command::PrependRobotSites { robot, sites } => self.robots.prepend_sites(robot, sites),
+            Command::MergeFixedLocations { robot, locations } => self.merge_fixed_locations(robot, &locations),
+            Command::AddPlaceholderRobot { name, site_history, retired_at } => {
+                self.add_placeholder_robot(name, site_history, retired_at)
+            }
             Command::RecoverRobots { robots, replica_sets } => self.recover_robots(robots, replica_sets),
             Command::RecoverShard(recovery) => self.recover_shard(*recovery),
             Command::RecoverReplicas { shard, replicas } => self.recover_replicas(shard, replicas),

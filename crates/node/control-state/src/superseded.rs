@@ -28,8 +28,10 @@ impl ControlState {
         commands.extend(superseded.shards.iter().filter_map(|shard| self.create_robots_command(superseded, shard)));
         let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
         commands.extend(robots.filter_map(|robot| self.list_robot_commands(superseded, robot)).flatten());
-        let old_robots = self.list_unrecovered_robots(superseded).into_iter();
-        commands.extend(old_robots.filter_map(|old| self.create_merge_command(superseded, old)));
+        for old in self.list_unrecovered_robots(superseded) {
+            commands.extend(self.create_site_merge_command(superseded, old));
+            commands.extend(self.create_merge_command(superseded, old));
+        }
         let convert_id =
             |id: Option<RobotId>| id.map_or(Some(None), |id| self.convert_robot_id(superseded, id).map(Some));
         for FindingRecord { finding, annotations, .. } in superseded.findings.iter().map(Arc::as_ref) {

@@ -1,7 +1,7 @@
 //! What a restored state takes over from a state that it has superseded.
 
 use cbb_control_state::*;
-use cbb_format::{Finding, FindingKind, NodeId, ShardId};
+use cbb_format::{Finding, FindingKind, NodeId, RobotId, ShardId, SiteId};
 
 use crate::fixtures::*;
 
@@ -179,4 +179,66 @@ fn robot_that_was_enrolled_again_takes_over_its_old_chains_keys_and_findings() {
     let mut state = restored;
     state.apply(Command::EnrollRobot(Enrollment { public_key: derive_key(1), ..build_enrollment(site, 1) })).unwrap();
     assert_eq!(state.find_successor(&old, &old_robot), None);
+}
+
+/// Returns a state that was restored at time 15, and a superseded one with a robot at a fixed location of the first site.
+fn create_states_with_lost_robot() -> (ControlState, ControlState, [SiteId; 2]) {
+    let mut old = create_state(3, 3);
+    let sites = [(); 2].map(|()| populate_site(&mut old, 0));
+    let mut restored = restore_backup(&old);
+    restored.apply(Command::CompleteRestoration { time: 15 }).unwrap();
+    let robot = enroll_with_key(&mut old, sites[0], 0, 1, 10);
+    let location = FixedLocation { since: 11, zone: "dock".into(), point: None };
+    old.apply(Command::SetFixedLocation { robot, location }).unwrap();
+    (restored, old, sites)
+}
+
+fn enroll_with_key(state: &mut ControlState, site: SiteId, name_index: u64, key_index: u64, time: i64) -> RobotId {
+    let enrollment = Enrollment { public_key: derive_key(key_index), time, ..build_enrollment(site, name_index) };
+    let name = enrollment.name.clone();
+    state.apply(Command::EnrollRobot(enrollment)).unwrap();
+    state.robots.get_by_name(&name).unwrap().id
+}
+
+#[test]
+fn enrolment_in_another_site_becomes_a_move_that_ends_the_fixed_location_and_keeps_held_events() {
+    let (restored, old, sites) = create_states_with_lost_robot();
+    for (site, count) in [(sites[0], 1), (sites[1], 2)] {
+        let mut state = restored.clone();
+        let robot = enroll_with_key(&mut state, site, 0, 1, 20);
+        let selection = HoldSelection { site, from: 12, to: 18, ..Default::default() };
+        let (name, reason, created_by) = ("claim".to_owned(), String::new(), String::new());
+        let hold = Hold { name, selection, reason, created_by, created_at: 21, released_at: None };
+        state.apply(Command::Hold(HoldCommand::Create(Box::new(hold)))).unwrap();
+        recover_changes(&mut state, &old);
+
+        let site_history = state.robots.get(robot).unwrap().site_history.iter().map(|it| (it.site, it.since));
+        assert_eq!(Vec::from_iter(site_history), [(sites[0], 10), (sites[1], 20)][..count]);
+        let locations = state.get_fixed_locations(robot).iter().map(|it| (it.since, it.zone.as_str()));
+        assert_eq!(Vec::from_iter(locations), [(11, "dock"), (20, "")][..count]);
+        let holds = state.holds.iter().map(|it| (it.selection.site, it.selection.from, it.selection.to));
+        assert_eq!(Vec::from_iter(holds), sites.map(|site| (site, 12, 18))[..count]);
+        assert!(state.create_placeholder_command(&old, old.robots.get_by_name("robot-0").unwrap()).is_none());
+    }
+}
+
+#[test]
+fn robot_without_a_successor_gets_a_placeholder_in_its_site() {
+    let (restored, old, [site, other_site]) = create_states_with_lost_robot();
+    let old_robot = old.robots.get_by_name("robot-0").unwrap();
+    // A namesake with another key, a backdated enrolment, and the same key under another name.
+    for (new_site, name_index, key_index, time, retired_at) in
+        [(other_site, 0, 2, 20, None), (other_site, 0, 1, 12, Some(15)), (site, 1, 1, 20, Some(20))]
+    {
+        let mut state = restored.clone();
+        let robot = enroll_with_key(&mut state, new_site, name_index, key_index, time);
+        let expected_robot = state.robots.get(robot).cloned();
+        recover_changes(&mut state, &old);
+        assert_eq!(state.robots.get(robot), expected_robot.as_ref());
+        let command = state.create_placeholder_command(&old, old_robot).unwrap();
+        state.apply(Command::Atomic(vec![command.clone(), command])).unwrap();
+        assert_eq!(state.robots.count_enrolled(), 2);
+        let placeholder = state.robots.get_by_name(&old_robot.format_placeholder_name()).unwrap();
+        assert_eq!((&placeholder.site_history, placeholder.retired_at), (&old_robot.site_history, retired_at));
+    }
 }

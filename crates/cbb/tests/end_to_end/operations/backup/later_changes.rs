@@ -182,7 +182,8 @@ async fn new_disks_do_not_answer_for_a_robot_that_a_surviving_disk_adds_to_their
 }
 
 /// Enrols a robot again in `site`, without its `removed_directory`, while the only node that knew it is declared lost.
-async fn assert_lost_node_returns_events(site: &str, removed_directory: Option<&str>) {
+/// Returns the selection of its earlier events too.
+async fn enroll_again_without_node(site: &str, removed_directory: Option<&str>) -> (TestCluster, String) {
     let (cluster, start) = (TestCluster::start().await, Timestamp::now());
     enroll_robot(&cluster, "gate").await;
     cluster.run("site create yard").await.assert_success();
@@ -209,6 +210,17 @@ async fn assert_lost_node_returns_events(site: &str, removed_directory: Option<&
     for command in ["node declare-lost node-3", &format!("robot enroll cart --site {site} --robot-dir cart")] {
         wait_until(command, async || (cluster.run(command).await.status == 0).then_some(())).await;
     }
+    (cluster, earlier_selection)
+}
+
+async fn start_lost_node(cluster: &TestCluster) {
+    cluster.nodes.start_node(2).await.unwrap();
+    let directory = cluster.nodes.get_node_data_directory(2).join("superseded");
+    wait_until("the records have moved", async || directory.read_dir().unwrap().next().is_none().then_some(())).await;
+}
+
+async fn assert_lost_node_returns_events(site: &str, removed_directory: Option<&str>) {
+    let (cluster, earlier_selection) = enroll_again_without_node(site, removed_directory).await;
     let _witness = start_witness(&cluster, "insurer").await;
     run_agent(&cluster, "cart", "", "").await.assert_success();
     let later_start = Timestamp::now();
@@ -216,9 +228,8 @@ async fn assert_lost_node_returns_events(site: &str, removed_directory: Option<&
     let later_selection = format!("--site {site} --from {later_start} --to {}", Timestamp::now());
     export_until(&cluster, &later_selection, "events.cbb", "witnessed_before").await;
 
-    cluster.nodes.start_node(2).await.unwrap();
-    let directory = cluster.nodes.get_node_data_directory(2).join("superseded");
-    wait_until("the records have moved", async || directory.read_dir().unwrap().next().is_none().then_some(())).await;
+    start_lost_node(&cluster).await;
+    assert_eq!(run_query(&cluster, &earlier_selection.replace("plant", "yard")).await["events"], json!([]));
     for (selection, expected_types) in [(earlier_selection, &["old_key", "cart"][..]), (later_selection, &["new_id"])] {
         assert_eq!(list_field(&run_query(&cluster, &selection).await["events"], "type"), expected_types);
         export_until(&cluster, &selection, "events.cbb", "witnessed_before").await;
@@ -243,7 +254,36 @@ async fn node_that_was_declared_lost_returns_the_events_of_a_replaced_robot() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: []")]
-async fn known_issue_node_that_was_declared_lost_hides_the_events_of_another_site() {
+async fn node_that_was_declared_lost_returns_the_events_of_another_site() {
     assert_lost_node_returns_events("yard", None).await;
+}
+
+#[tokio::test]
+async fn answers_name_a_robot_whose_name_another_site_has_taken_after_a_restore() {
+    let (cluster, selection) = enroll_again_without_node("yard", Some("cart")).await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    run_agent(&cluster, "gate", "", "").await.assert_success();
+    start_lost_node(&cluster).await;
+
+    let answer = run_query(&cluster, &selection).await;
+    let mut names = list_field(&answer["incomplete"], "robot").into_iter();
+    let name = names.find(|name| name.ends_with(".cart")).unwrap_or_else(|| panic!("cart is not named: {answer}"));
+    let search = cluster.run(&format!("search {selection} --type cart --format json")).await.parse_json();
+    assert!(search["possibly_incomplete"].to_string().contains(name), "{search}");
+    export_until(&cluster, &selection, "events.cbb", "witnessed_before").await;
+    assert!(
+        cluster.run("query --bundle events.cbb --trust-root root.json").await.assert_success().stdout.contains(name)
+    );
+    assert_eq!(run_query(&cluster, &selection.replace("plant", "yard")).await["events"], json!([]));
+
+    cluster.run(&format!("robot retire {name}")).await.assert_success();
+    let later_time = Timestamp::now() + SignedDuration::from_mins(1);
+    let later_answer = run_query(&cluster, &format!("--site plant --from {later_time} --to {later_time}")).await;
+    assert!(!list_field(&later_answer["incomplete"], "robot").contains(&name), "{later_answer}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: []")]
+async fn known_issue_namesake_at_another_site_hides_the_events_of_a_lost_node() {
+    assert_lost_node_returns_events("yard", Some("cart")).await;
 }
