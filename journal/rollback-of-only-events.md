@@ -7,9 +7,15 @@ problem, and acknowledged 20 events.
 
 **Cause.** The check compares the numbers of the archived states, and recording alone caused no new one.
 
-**Fix.** The leader also writes a copy once in each `archive.interval_s` in which the transparency log has grown. By default that is
-sooner than any of those events is archived. A copy in each node's pass would cost one whole state for each node.
+**Fix.** The leader also writes a copy once in each `archive.interval_s` in which the transparency log has grown. That left up to an hour
+undetected. So while the log grows, it reserves a number every 10 s, and writes it to a small marker that a starting node and a restore
+compare too. Each copy has one marker, which is overwritten: a series would leave 8,640 delete markers a day for listings to skip.
 
-**Cost.** One copy of the control state every hour while robots record. A rollback by less than that can still go undetected.
+**What cannot be fixed.** A rollback to after the latest marker leaves the disks and the archive of a cluster that lost power at the snapshot,
+which must record. Only a marker before each acknowledgement would differ, and the archive must never delay one. The lost events are
+`recorder_loss` once their robot connects.
 
-**Test.** `rollback_that_loses_only_events_is_reported`.
+**Cost.** While robots record, one copy of the control state every hour, and one Raft entry, listing and upload every 10 s. Shorter rollbacks
+now stop recording until an operator acts. So does the loss of two disks while the third node is more than 10 s behind.
+
+**Test.** `rollback_that_loses_only_events_is_reported` and `rollback_to_after_the_latest_state_copy_acknowledges_nothing_until_a_restore`.

@@ -313,8 +313,10 @@ impl Control {
         self.member.has_caught_up()
     }
 
-    /// Notes that the archive has a state with `version` that this node lacks.
-    pub fn note_later_archived_state(&self, version: u64) {
+    /// Notes that the archive has a state with `number` and `version` that this node lacks.
+    pub fn note_later_archived_state(&self, number: u64, version: u64) {
+        self.member.rollback.archived_number.fetch_max(number, std::sync::atomic::Ordering::Relaxed);
+        self.note_rollback_evidence();
         if self.member.rollback.archived_version.set(version).is_ok() {
             self.spawn(self.member.clone().seek_archived_version(version));
         }
@@ -323,6 +325,22 @@ impl Control {
     /// Notes that the archive has no later state, or that this node has no archive. Until then the leader splits no shard.
     pub fn exclude_rollback(&self) {
         self.member.rollback.is_excluded.store(true, std::sync::atomic::Ordering::Relaxed);
+        self.note_rollback_evidence();
+    }
+
+    /// Makes [`Self::confirm_no_rollback`] wait until `deadline` for [`Self::note_rollback_evidence`], and fail without it.
+    pub fn require_rollback_evidence(&self, deadline: tokio::time::Instant) {
+        let _ = self.member.rollback.evidence_deadline.set(deadline);
+    }
+
+    /// Notes that this node or a peer has compared its state with the archive's since its start.
+    pub fn note_rollback_evidence(&self) {
+        let _ = self.member.rollback.has_evidence.set(());
+    }
+
+    /// Whether the archive is known to have no later state than this node, whose version must be confirmed first.
+    pub async fn confirm_no_rollback(&self) -> bool {
+        self.member.confirm_no_rollback().await
     }
 
     /// Whether `state` records a rollback, or a live majority of the voters lacks a state that the archive has.

@@ -24,13 +24,18 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    /// Returns whether the leader or a majority of the voters confirms that this node's state is the latest.
+    /// Returns whether the leader or a majority of the voters confirms that this node's state is the latest, and
+    /// the archive has no later one.
     pub(crate) async fn confirm_state(&self) -> bool {
         // Either state can lack robots that have recorded.
         let state = self.control.get_state();
         if state.state_archive.is_rolled_back || state.is_being_restored() {
             return false;
         }
+        self.confirm_version().await && self.control.confirm_no_rollback().await
+    }
+
+    async fn confirm_version(&self) -> bool {
         let ask_voters = async {
             loop {
                 tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;

@@ -206,6 +206,7 @@ async fn rolled_back_cluster_enrols_nobody_without_its_archive_and_keeps_finding
 
     let enrolment = "robot enroll lift --site plant --robot-dir lift";
     cluster.run(enrolment).await.assert_error(1, "cannot rule out a rollback");
+    assert_eq!(run_query(&cluster, &incident.selection.replace("--robot cart", "")).await["registry_confirmed"], false);
     markers.iter().for_each(|(_, path)| std::fs::write(path, "").unwrap());
     cluster.run(enrolment).await.assert_error(2, "rolled back");
     cluster
@@ -487,4 +488,67 @@ async fn rollback_that_loses_only_events_is_reported() {
     roll_back_data_directories(&cluster).await;
     let is_reported = async || cluster.run("status").await.stdout.contains("rolled back").then_some(());
     wait_until("the status has the problem", is_reported).await;
+}
+
+#[tokio::test]
+async fn rollback_to_after_the_latest_state_copy_acknowledges_nothing_until_a_restore() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    wait_until("the state is archived", async || list_state_copies(&cluster).pop()).await;
+    let read_markers = || {
+        Vec::from_iter(
+            find_files(&cluster, "/progress/")
+                .into_iter()
+                .filter(|(_, path)| !path.to_str().unwrap().contains('#'))
+                .filter_map(|(_, path)| std::fs::read(path).ok()),
+        )
+    };
+    // A copy from after the snapshot would show the rollback by itself.
+    wait_until("only a marker is later than the snapshot", async || {
+        let copies = list_state_copies(&cluster);
+        cluster.nodes.stop().await.unwrap();
+        let markers = read_markers();
+        (0..3).for_each(|index| {
+            _ = std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(index).with_extension("old"))
+        });
+        save_data_directories(&cluster).await;
+        record_with(&cluster, "cart", "", &[json!({"type": "lost"})]).await;
+        wait_until("a marker is written", async || read_markers().iter().any(|it| !markers.contains(it)).then_some(()))
+            .await;
+        cluster.nodes.stop().await.unwrap();
+        (list_state_copies(&cluster) == copies).then_some(())
+    })
+    .await;
+    roll_back_data_directories(&cluster).await;
+    let is_reported = async || cluster.run("status").await.stdout.contains("rolled back").then_some(());
+    wait_until("the status has the problem", is_reported).await;
+    let start = Timestamp::now();
+    let output = run_agent(&cluster, "cart", "--drain-timeout 2", &json!({"type": "brake"}).to_string()).await;
+    assert_eq!(output.status, 3, "{output:?}");
+
+    cluster.run("backup --output backup").await.assert_success();
+    cluster.nodes.stop().await.unwrap();
+    restore_cluster(&cluster).await;
+    let answer = run_query(&cluster, &close_window(&cluster, start, &["cart"]).await).await;
+    assert_eq!(list_types(&answer["events"]), ["brake"]);
+    assert_eq!(answer["registry_confirmed"], true);
+}
+
+#[tokio::test]
+async fn rolling_restart_during_an_outage_of_the_archive_keeps_the_registry_confirmed() {
+    let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
+    record_with(&cluster, "cart", "", &[]).await;
+    archive_everything(&cluster).await;
+    find_files(&cluster, "/identity/").iter().for_each(|(_, path)| std::fs::remove_file(path).unwrap());
+    let query = json!({"selection": {"site": "plant", "from": start.to_string(), "to": Timestamp::now().to_string()}});
+    for index in 0..3 {
+        cluster.nodes.stop_node(index).await.unwrap();
+        cluster.nodes.start_node(index).await.unwrap();
+        cluster.nodes.wait_until_ready().await.unwrap();
+        let client = cluster.nodes.client().with_single_endpoint(index);
+        wait_until("the registry is confirmed", async || {
+            let answer: Value = client.post_json("/v1/query", &query).await.ok()?;
+            (answer["registry_confirmed"] == true).then_some(())
+        })
+        .await;
+    }
 }

@@ -29,7 +29,7 @@ async fn only_a_majority_whose_logs_lack_the_archived_state_is_rolled_back() {
         (1..=live_count).for_each(|id| cluster.start_node(id));
         sleep_seconds(5).await;
         let control = cluster.get_control(1);
-        control.note_later_archived_state(if is_in_logs { version } else { version + 10 });
+        control.note_later_archived_state(1, if is_in_logs { version } else { version + 10 });
         sleep_seconds(5).await;
         assert_eq!(
             control.is_rolled_back(&control.get_state()),

@@ -2,7 +2,9 @@
 //! that the nodes have been rolled back behind it.
 
 mod catch_up;
+mod peer_check;
 mod probe;
+mod progress;
 mod successors;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,6 +19,8 @@ use cbb_storage::{DamageKind, DamageReport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::progress::Position;
+pub(super) use self::progress::read_latest_position;
 use crate::Node;
 use crate::audit::ArchivedLengths;
 
@@ -75,6 +79,8 @@ pub(crate) struct StateArchiver {
     last_error: Mutex<Option<String>>,
     /// Whether this node has found, since its start, that the archive has no later state.
     has_excluded_rollback: AtomicBool,
+    /// Whether a voter has reported that it has excluded a rollback.
+    has_peer_excluded_rollback: AtomicBool,
     /// Set once the check at the node's start has ended, with any result.
     pub rollback_check: Arc<tokio::sync::SetOnce<()>>,
     /// Whether this node has finished with the states that its disk had before a restore.
@@ -98,9 +104,11 @@ impl StateArchiver {
 /// Answers the peers' probes, and catches up with a restore or a rollback.
 pub(super) fn start(node: &Arc<Node>) {
     probe::register_handler(node);
+    peer_check::start(node);
     if node.history.state_archiver.objects.is_none() {
         node.control.exclude_rollback();
     }
+    node.tasks.spawn(progress::record_progress(Arc::downgrade(node)));
     node.tasks.spawn(catch_up::catch_up(Arc::downgrade(node)));
     node.tasks.spawn(catch_up::run_rollback_check(Arc::downgrade(node)));
 }
@@ -109,14 +117,12 @@ fn describe_outage(error: cbb_consensus::ControlError) -> ArchiveError {
     ArchiveError::ControlState(error.to_string())
 }
 
-/// Fails if the last of the archive's `copies` has a number that the cluster has not reserved.
-async fn check_rollback(node: &Node, copies: &[(u64, String)]) -> Result<(), ArchiveError> {
-    let number = copies.last().map_or(0, |(number, _)| *number);
+/// Fails if the archive's `position` has a number that the cluster has not reserved.
+async fn check_rollback(node: &Node, position: Position) -> Result<(), ArchiveError> {
+    let Position { number, version } = position;
     let get_progress = || node.control.get_state().state_archive;
     if !get_progress().is_rolled_back && get_progress().reserved_number < number {
-        if let Some(version) = copies.last().and_then(|(_, path)| parse_path_field(path, 1)) {
-            node.control.note_later_archived_state(version);
-        }
+        node.control.note_later_archived_state(number, version);
         node.control.confirm_version().await.map_err(describe_outage)?;
         if get_progress().reserved_number < number {
             let detail = StateArchive::ROLLBACK_MESSAGE.to_owned();
@@ -136,6 +142,16 @@ async fn check_rollback(node: &Node, copies: &[(u64, String)]) -> Result<(), Arc
     Ok(())
 }
 
+/// As [`list_copies`], but fails if the cluster has been rolled back behind the archive.
+async fn list_checked_copies(node: &Node, objects: &EncryptedObjects) -> Result<Vec<(u64, String)>, ArchiveError> {
+    let copies = list_copies(objects).await?;
+    let position = match node.history.state_archiver.has_excluded_rollback() {
+        true => Position::from_copies(&copies),
+        false => read_latest_position(objects, &copies).await?,
+    };
+    check_rollback(node, position).await.map(|()| copies)
+}
+
 /// Fails unless the archive has been found without a later state since the start. Only a stopped node is rolled back.
 pub(super) async fn confirm_no_rollback(node: &Node) -> Result<(), ArchiveError> {
     let archiver = &node.history.state_archiver;
@@ -147,7 +163,7 @@ pub(super) async fn confirm_no_rollback(node: &Node) -> Result<(), ArchiveError>
             return Ok(());
         }
         identity?;
-        check_rollback(node, &list_copies(objects).await?).await?;
+        list_checked_copies(node, objects).await?;
     }
     Ok(())
 }
@@ -166,8 +182,7 @@ async fn write_copy(node: &Node, min_version: u64) -> Result<usize, ArchiveError
     let Some(objects) = &archiver.objects else { return Ok(0) };
     let _write_lock = archiver.write_lock.lock().await;
     node.history.archive.check_identity().await?;
-    let copies = list_copies(objects).await?;
-    check_rollback(node, &copies).await?;
+    let copies = list_checked_copies(node, objects).await?;
     let mut audit_lengths = match read_latest_copy(objects, &copies).await?.0 {
         Some(latest) if latest.state.version >= min_version => return Ok(0),
         latest => latest.map(|latest| latest.audit_lengths).unwrap_or_default(),
@@ -181,8 +196,9 @@ async fn write_copy(node: &Node, min_version: u64) -> Result<usize, ArchiveError
     let copy = ArchivedState { time, audit_lengths, state };
     let encode = move || postcard::to_stdvec(&copy).expect("serialization to a Vec cannot fail");
     let byte_count = objects.write(path, node.platform.run_blocking(WorkClass::Repair, encode).await).await?;
-    for (_, path) in copies.iter().rev().skip(KEPT_COPY_COUNT) {
-        if let Err(error) = objects.delete(path).await {
+    for (number, path) in copies.iter().rev().skip(KEPT_COPY_COUNT) {
+        let marker_path = progress::format_marker_path(*number);
+        if let Err(error) = tokio::try_join!(biased; objects.delete(&marker_path), objects.delete(path)) {
             tracing::warn!(%error, "cannot delete an old copy of the control state");
             break;
         }
@@ -232,7 +248,7 @@ pub(super) async fn archive_changes(node: Weak<Node>) {
         }
         let last_error = &node.history.state_archiver.last_error;
         let state = node.control.get_state();
-        // A rollback that loses only recorded events must be behind a copy too.
+        // This also bounds the versions of one progress marker.
         if log_checked_at.elapsed() >= node.config.archive.to_options().interval {
             log_checked_at = tokio::time::Instant::now();
             if log_size != state.transparency.frontier.get_size() {

@@ -18,7 +18,7 @@ use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::archived_state::{ArchivedState, list_copies, read_latest_copy};
+use super::archived_state::{ArchivedState, list_copies, read_latest_copy, read_latest_position};
 use crate::config::NodeConfig;
 use crate::identity::list_seeds;
 use crate::{Node, NodeIdentity};
@@ -175,7 +175,7 @@ impl Backup {
         }
         self.update_keys()?;
         let reserved_number = &mut self.state.state_archive.reserved_number;
-        *reserved_number = copies.last().map_or(0, |(number, _)| *number).max(*reserved_number);
+        *reserved_number = read_latest_position(&objects, &copies).await?.number.max(*reserved_number);
         Ok(damaged_paths)
     }
 

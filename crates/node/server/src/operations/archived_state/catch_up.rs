@@ -20,7 +20,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long an enrolment waits for the other nodes to start after a restore.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long after its start a node delays writes while the archive or the leader does not answer.
-const ROLLBACK_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const ROLLBACK_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks whether a node has committed what only its disk had at a restore.
 #[derive(Serialize, Deserialize)]

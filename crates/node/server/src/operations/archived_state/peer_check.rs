@@ -1,0 +1,54 @@
+//! Lets a node that starts during an outage of the archive confirm its registry, if a voter has excluded a rollback.
+//! Only a stopped node is rolled back, and the confirmed state of the cluster is at least as new as that voter's.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use cbb_protocol::{Rpc, TrafficClass};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+
+use super::catch_up::ROLLBACK_CHECK_TIMEOUT;
+use crate::Node;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+struct HasExcludedRollback;
+
+impl Rpc for HasExcludedRollback {
+    const METHOD: &'static str = "operations.has_excluded_rollback";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    type Response = Result<bool, String>;
+}
+
+fn has_evidence(node: &Node) -> bool {
+    let archiver = &node.history.state_archiver;
+    archiver.has_excluded_rollback() || archiver.has_peer_excluded_rollback.load(Ordering::Relaxed)
+}
+
+pub(super) fn start(node: &Arc<Node>) {
+    // Passing on a peer's result lets it outlast a rolling restart.
+    crate::operations::register(node, |node, HasExcludedRollback| async move { Ok(has_evidence(&node)) });
+    if node.history.state_archiver.objects.is_some() && node.control.get_state().archive_id.is_some() {
+        node.control.require_rollback_evidence(tokio::time::Instant::now() + ROLLBACK_CHECK_TIMEOUT);
+        node.tasks.spawn(ask_voters(Arc::downgrade(node)));
+    }
+}
+
+async fn ask_voters(node: Weak<Node>) {
+    while let Some(node) = node.upgrade().filter(|node| !has_evidence(node)) {
+        let voters = node.control.get_status().voters.into_iter();
+        let calls =
+            FuturesUnordered::from_iter(voters.map(|id| node.mesh.call(id, &HasExcludedRollback, CALL_TIMEOUT)));
+        if calls.any(|response| std::future::ready(response == Ok(Ok(true)))).await {
+            node.history.state_archiver.has_peer_excluded_rollback.store(true, Ordering::Relaxed);
+            return node.control.note_rollback_evidence();
+        }
+        drop(node);
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
