@@ -1,16 +1,26 @@
-# Salvaged events of an unanchored fork have false intervals
+# Salvaged events of an unanchored fork had false intervals
 
-**Found by** an independent test of a review's leads, by a model. **Not fixed.**
+**Found by.** An independent test of a review's leads, by a model.
 
-**How it shows.** A robot uploads live events ahead of its backlog, boots from an image that precedes that backlog, records offline, and is
-salvaged. The new branch lies in the hole, and is bounded by the earlier receipts of the entries after it.
+**Symptom.** A robot uploads live events ahead of its backlog, boots from an image that precedes that backlog, records offline, and is
+salvaged. Its new events were dated before the live ones, and the window of their true time lacked them.
 
-**Why bounds still cross a hole.** The stored records equal those of an honest robot whose backlog is partly uploaded: boots and `hlc` ascend, and the
-entries before the hole arrive later. An honest robot's offline boot needs the bounds from after the hole. Without them, `latest` no longer ascends along the
-chain, which the evaluation and the index's search for a window both rely on; raising the later entries instead would widen every live event of a reconnect storm.
-A wall clock that is ahead of those receipts would show it, but would also give a fork finding to each robot whose clock is wrong. No code was tried.
+**Cause.** The new branch lies in the hole, and was bounded by the earlier receipts of the entries after it. The stored records equal those of
+an honest robot whose backlog is partly uploaded: boots and `hlc` ascend, and the entries before the hole arrive later.
 
-**What could fix it.** Only the salvage knows that the spool ends before entries that the cluster holds. The store would have to keep such
-records on a branch of their own until the hole is filled, without calling that a fork.
+**Fix.** Only the salvage knows that the spool ends inside a hole. If its last boots have no anchor, it asks the replicas for the entries around that
+hole. If its last wall clock reading is not between theirs, it sends the unanchored segments of the hole without seals. They are then a branch of their
+own, which only its predecessors and receipts date. No finding accuses the robot. A spool that conflicts with stored entries keeps its seals, and is a fork.
 
-**Test.** `known-issues/cases/unanchored_fork_gets_false_interval.py`, which is expected to fail.
+**Rejected.** Carrying no bound across any hole: an honest robot's offline boot needs them, and `latest` would no longer ascend along the chain.
+Omitting the comparison of wall clocks: every old copy of an honest spool that ends in an offline boot would then lose its seals, also when it is the
+last copy of destroyed entries.
+
+**Cost.** Such events are `unsealed`, so a bundle does not prove them; the spool keeps the seals. A salvage that ends in an unanchored boot makes one
+more request.
+
+**What remains.** A wall clock that resumes from the image's time makes the spool equal to an honest old copy in every field, so no rule can tell them
+apart. A spool whose end is damaged is not checked either, because an honest wreck's spool then also ends before the cluster's entries.
+
+**Test.** `salvaged_unanchored_fork_in_a_hole_is_listed_at_its_true_time`, and
+`known_issue_wall_clock_that_resumes_from_an_image_hides_the_divergence`.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use cbb_api::Client;
-use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse};
+use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse, SpoolEnd};
 use cbb_client::{RobotDirectory, SalvagedSegment, SalvagedSpool};
 use cbb_format::{ChainId, KeyId, Segment, SequenceRange};
 use cbb_platform::Platform;
@@ -78,10 +78,22 @@ impl Uploader {
         Ok(())
     }
 
+    /// Sends the pending batch, and then returns [`SalvageResponse::diverged_sequence`] for `end`.
+    async fn fetch_diverged_sequence(&mut self, end: SpoolEnd) -> anyhow::Result<Option<u64>> {
+        self.send_batch().await?;
+        let request = SalvageRequest { spool_end: Some(end), ..self.request.clone() };
+        Ok(self.client.post_json::<SalvageResponse>(SALVAGE_PATH, &request).await?.diverged_sequence)
+    }
+
     fn report_loss(&mut self, range: SequenceRange, cause: &str) {
         eprintln!("error: cannot salvage sequences={range}: {}", escape_control_characters(cause));
         self.lost_count += range.get_count();
     }
+}
+
+fn remove_seals(segment: SalvagedSegment) -> SalvagedSegment {
+    let bytes = segment.bytes.and_then(|bytes| Some(Segment::parse(bytes).ok()?.replace_seals(&[])));
+    SalvagedSegment { bytes, ..segment }
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
@@ -93,7 +105,12 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     };
     let mut uploader = Uploader {
         client: context.create_client()?,
-        request: SalvageRequest { robot, segments_base64: Vec::new(), include_expired: arguments.include_expired },
+        request: SalvageRequest {
+            robot,
+            segments_base64: Vec::new(),
+            include_expired: arguments.include_expired,
+            spool_end: None,
+        },
         batch_ranges: Vec::new(),
         batch_signer: None,
         batch_bytes: 0,
@@ -102,13 +119,41 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     };
     let progress = start_spinner("uploading");
     set_progress_template(&progress, "{spinner} saved {human_pos} entries");
-    for segment in spool.iter_sealed_segments() {
+    let mut divergence = None;
+    if let Some((chain, sequences, clocks)) = spool.find_unanchored_end() {
+        let end = SpoolEnd { chain, sequence: sequences.last, clocks };
+        divergence = uploader.fetch_diverged_sequence(end).await?.map(|first| (first.max(sequences.first), end));
+        divergence = divergence.filter(|(first, _)| *first <= end.sequence);
+    }
+    let is_diverged = |segment: &Result<SalvagedSegment, _>| match (segment, divergence) {
+        (Ok(segment), Some((first, end))) => segment.chain == end.chain && segment.sequences.first >= first,
+        _ => false,
+    };
+    for segment in spool.iter_sealed_segments().filter(|segment| !is_diverged(segment)) {
         uploader.add_segment(segment?).await?;
         progress.set_position(uploader.saved_count);
     }
-    progress.finish_and_clear();
     uploader.send_batch().await?;
-    let sealed_count = uploader.saved_count;
+    let mut sealed_count = uploader.saved_count;
+    if let Some((first, end)) = divergence {
+        // The earlier segments can have shown a fork, whose branches the nodes keep apart.
+        let keeps_seals = uploader.fetch_diverged_sequence(end).await?.is_none();
+        for segment in spool.iter_sealed_segments().filter(is_diverged) {
+            uploader.add_segment(if keeps_seals { segment? } else { remove_seals(segment?) }).await?;
+            progress.set_position(uploader.saved_count);
+        }
+        uploader.send_batch().await?;
+        if keeps_seals {
+            sealed_count = uploader.saved_count;
+        } else {
+            eprintln!(
+                "warning: sequences={} are saved without their seals: the cluster has later entries that their wall clock \
+                 does not fit, so the robot may have booted from an old image; keep the spool",
+                SequenceRange::new(first, end.sequence)
+            );
+        }
+    }
+    progress.finish_and_clear();
     if let Some(tail) = spool.get_unsealed_tail() {
         uploader.add_segment(tail).await?;
         uploader.send_batch().await?;
