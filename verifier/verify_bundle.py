@@ -2619,7 +2619,23 @@ def is_witnessed_by(leaves: Iterable[Leaf], due_time: int | None = None) -> bool
     )
 
 
-def is_run_late(run: Run, matching: list[Leaf], end_leaves: list[Leaf], header: Header) -> bool:
+def follows_later_anchor(robot: Robot, entry: Entry, time: int) -> bool:
+    """Return whether `entry` is after `time`, as is the beacon of an anchor that precedes it."""
+    if entry.time.earliest <= time:
+        return False
+    later_chains = {chain.id for chain in robot.record.chains if chain.registered_at > time}
+    earlier: list[Entry] = []
+    for branch in robot.branches:
+        if entry in branch.entries:
+            earlier += branch.entries[: branch.entries.index(entry)]
+        elif entry.chain in later_chains and branch.chain not in later_chains:
+            earlier += branch.entries if branch.entry_class == SEALED else []
+    return any(a.is_proven and a.interval.earliest > time for e in earlier for a in e.anchors)
+
+
+def is_run_late(
+    robot: Robot, run: Run, matching: list[Leaf], end_leaves: list[Leaf], header: Header
+) -> bool:
     """Return whether witnesses saw the run's end, or an anchor after the window, only late."""
     entries = [entry for segment in run.segments for entry in segment.entries]
     due_time = header.selection.end
@@ -2629,7 +2645,9 @@ def is_run_late(run: Run, matching: list[Leaf], end_leaves: list[Leaf], header: 
     anchors = ((e.sequence, a) for e in entries for a in e.anchors if a.is_proven)
     sequence = min((s for s, a in anchors if a.interval.earliest > due_time), default=MAX_U64)
     later_leaves = [leaf for leaf in matching if leaf.last_sequence >= sequence]
-    return not is_witnessed_by(later_leaves + end_leaves, due_time)
+    if is_witnessed_by(later_leaves + end_leaves, due_time):
+        return False
+    return not follows_later_anchor(robot, min(entries, key=lambda e: e.sequence), due_time)
 
 
 @dataclass
@@ -2663,7 +2681,7 @@ class Range:
         return max(map(min, times)) if all(times) else None
 
 
-def match_run(robot_name: str, run: Run, leaves: list[Leaf], header: Header) -> Range:
+def match_run(robot: Robot, run: Run, leaves: list[Leaf], header: Header) -> Range:
     first_sequence = min(segment.entries[0].sequence for segment in run.segments)
     last_sequence = run.segments[0].entries[-1].sequence
     matching = [
@@ -2673,11 +2691,11 @@ def match_run(robot_name: str, run: Run, leaves: list[Leaf], header: Header) -> 
         and leaf.last_sequence >= first_sequence
         and leaf.get_last_id() in run.commitments
     ]
-    run_range = Range(robot_name, first_sequence, last_sequence)
+    run_range = Range(robot.record.name, first_sequence, last_sequence)
     candidates = [leaf for leaf in matching if leaf.last_sequence == last_sequence]
     meeting = [leaf for leaf in candidates if all(map(leaf.binds_seal, run.get_end_seals()))]
     run_range.add_requirement("the last seal", candidates, meeting)
-    run_range.is_late |= is_run_late(run, matching, meeting, header)
+    run_range.is_late |= is_run_late(robot, run, matching, meeting, header)
     for entry, time in (receipt for segment in run.segments for receipt in segment.get_receipts()):
         candidates = [c for c in matching if c.first_sequence <= entry.sequence <= c.last_sequence]
         if entry.time_basis == "estimated" and not entry.is_widened:
@@ -2698,7 +2716,7 @@ def match_ranges(robot: Robot, leaves: list[Leaf], header: Header) -> Iterator[R
         seal_range.is_late |= not is_witnessed_by(meeting, header.selection.end)
         yield seal_range
     for run in form_runs(robot.segments) if robot.is_accountable else []:
-        yield match_run(robot.record.name, run, leaves, header)
+        yield match_run(robot, run, leaves, header)
 
 
 def are_inside(windows: list[Interval], outer_windows: list[Interval]) -> bool:

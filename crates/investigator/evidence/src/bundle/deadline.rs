@@ -1,9 +1,11 @@
 //! When the witnesses must have seen a range.
 
+use cbb_format::StreamClass;
 use cbb_merkle::LoggedRange;
 
 use super::log_junction::Run;
-use crate::chain::{Position, find_entry};
+use crate::chain::{Branch, Position, find_entry};
+use crate::segment::LoadedSegment;
 use crate::{DecodedRobot, EvidenceHeader};
 
 /// What witnesses first saw this long after it was due is reported as late.
@@ -18,7 +20,8 @@ pub(super) fn is_witnessed_by(range: &LoggedRange, due_time: i64) -> bool {
 /// The operator chooses the receipt of a leaf that it logs late, so receipts alone do not show this.
 ///
 /// That part ends with the first anchor whose beacon is from after the window, however far the run
-/// extends, or else with the run. `matched` has the run's leaves, and `at_end` those that bind its end.
+/// extends, or else with the run. A run that follows such an anchor has no such part.
+/// `matched` has the run's leaves, and `at_end` those that bind its end.
 pub(super) fn is_run_late(
     header: &EvidenceHeader,
     robot: &DecodedRobot,
@@ -32,6 +35,32 @@ pub(super) fn is_run_late(
     let sequence = later_anchors.map(|anchor| anchor.sequence).min().unwrap_or(u64::MAX);
     let later_leaves = matched.iter().filter(|range| range.leaf.last_sequence >= sequence);
     !later_leaves.chain(at_end).any(|range| is_witnessed_by(range, due_time))
+        && !follows_later_anchor(robot, run, due_time)
+}
+
+/// Returns whether `run` starts after `time`, and follows an anchor whose beacon is from after `time`. That anchor is of
+/// its branch or, if its chain was registered after `time`, a sealed one of a chain that was not.
+fn follows_later_anchor(robot: &DecodedRobot, run: &Run<'_>, time: i64) -> bool {
+    let locate = |loaded: &LoadedSegment, sequence: u64| {
+        let hash = loaded.decoded.get_hashes()[(sequence - loaded.segment.sequences.first) as usize];
+        find_entry(&robot.branches, &robot.segments, loaded.segment.chain, sequence, hash)
+    };
+    let is_later_chain = |id| robot.record.chains.iter().any(|chain| chain.id == id && chain.registered_at > time);
+    let first = run.sequences.first;
+    let start = run.iter().find(|loaded| loaded.segment.sequences.first == first).and_then(|it| locate(it, first));
+    start.is_some_and(|Position { branch, index }| {
+        let precedes_run = |anchor: Position| {
+            let Branch { chain, class, .. } = robot.branches[anchor.branch];
+            (anchor.branch == branch && anchor.index < index)
+                || (class == StreamClass::Sealed && is_later_chain(run.chain) && !is_later_chain(chain))
+        };
+        let has_later_anchor = |loaded: &LoadedSegment| {
+            let mut anchors = loaded.anchors.iter().filter(|it| it.proven_earliest > time);
+            loaded.attested_time.is_none() && anchors.any(|it| locate(loaded, it.sequence).is_some_and(precedes_run))
+        };
+        robot.branches[branch].timeline.times[index].interval.earliest > time
+            && robot.segments.iter().any(has_later_anchor)
+    })
 }
 
 /// Returns the latest time of the path's steps in `run`.

@@ -4,7 +4,7 @@ use cbb_evidence::{EvidenceSegment, Redaction};
 use cbb_format::{Hash, Token};
 use cbb_merkle::{LogProofs, RangeLeaf};
 
-use crate::recorder::{EXPORT_TIME, create_proofs, evaluate_all, export_answer, list_leaves, select, verify};
+use crate::recorder::{EXPORT_TIME, create_proofs, evaluate_all, export_answer, list_leaves, parse, select, verify};
 use crate::robot::{Input, Robot};
 use crate::{SECOND, at};
 
@@ -74,6 +74,52 @@ impl Suite {
         self.accept("long-run-logged-late", description, 2, export_run(at(100_000), |leaf| leaf.first_sequence > 0));
         let file = export_run(at(100_000), |leaf| leaf.first_received_ns > at(150_000));
         self.accept("long-run-without-early-leaves", "The late run with only its last leaves and receipts", 2, file);
+    }
+
+    pub fn add_later_run_cases(&mut self) {
+        // `add_run` also gets a copy of the robot from before the window.
+        let export_runs = |last_anchor_ms, add_run: fn(&mut Robot, Robot)| {
+            let mut robot = Robot::start("cart");
+            robot.anchor(at(1000));
+            let mut copy = robot.clone();
+            robot.record(at(6000), Input::new("brake"));
+            robot.anchor(at(last_anchor_ms));
+            add_run(&mut robot, copy.clone());
+            let (robots, mut proofs) = ([robot], LogProofs::default());
+            for segment in &robots[0].segments {
+                copy.segments = vec![segment.clone()];
+                let leaf = RangeLeaf { chain: parse(segment).chain.0, ..list_leaves(&copy)[0] };
+                proofs.merge(create_proofs(&[leaf], &robots, &WITNESSES, segment.received_at + 10 * SECOND));
+            }
+            export_answer(&evaluate_all(&robots, select(5000, 8000)), Redaction::default(), &proofs)
+        };
+        fn add_run_after_hole(robot: &mut Robot, _: Robot) {
+            robot.anchor(at(100_000));
+            robot.segments.pop();
+            robot.anchor(at(200_000));
+        }
+        let description = "A second run from minutes after the window, which follows an anchor from after the window";
+        self.accept("later-run", description, 2, export_runs(9000, add_run_after_hole));
+        let description = "The same second run without that anchor, so that it can date the window";
+        self.accept("later-run-without-anchor", description, 2, export_runs(7000, add_run_after_hole));
+        let file = export_runs(9000, |robot, mut fork| {
+            fork.anchor(at(200_000));
+            robot.segments.extend(fork.segments.pop());
+        });
+        self.accept("later-run-of-fork", "A second run on another branch than that anchor", 2, file);
+        let add_chain = |robot: &mut Robot, _| {
+            let mut replacement = Robot::enroll("cart", at(200_000));
+            replacement.anchor(at(200_100));
+            robot.add_chain(replacement, at(200_000));
+        };
+        self.accept(
+            "later-run-of-new-chain",
+            "A chain from minutes after that anchor",
+            2,
+            export_runs(9000, add_chain),
+        );
+        let file = export_runs(7000, add_chain);
+        self.accept("later-run-of-new-chain-without-anchor", "The same chain without that anchor", 2, file);
     }
 }
 

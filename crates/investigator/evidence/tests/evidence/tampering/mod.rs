@@ -63,6 +63,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_revocation_cases(&robots);
     suite.add_caveat_cases();
     suite.add_long_run_cases();
+    suite.add_later_run_cases();
     suite.add_location_cases(&witnessed);
     suite.add_expiry_cases();
     suite.add_discontinuity_cases();
@@ -113,6 +114,11 @@ fn labels_the_forgeries_that_cannot_be_rejected() {
         ("long-run", &[]),
         ("long-run-logged-late", &["late_witness"]),
         ("long-run-without-early-leaves", &["late_witness"]),
+        ("later-run", &[]),
+        ("later-run-without-anchor", &["late_witness"]),
+        ("later-run-of-fork", &["late_witness"]),
+        ("later-run-of-new-chain", &[]),
+        ("later-run-of-new-chain-without-anchor", &["late_witness"]),
     ] {
         let mut codes = list_codes(&cases.iter().find(|case| case.name == name).unwrap().file, 2);
         codes.retain(|&code| code != "incomplete");
