@@ -1,7 +1,8 @@
 //! Gives up the destroyed blocks of an extent whose root is intact.
 //!
 //! Its intact blocks are written again with a higher generation. The extent then has nothing readable of its own, so
-//! [`crate::losses`] can drop it. A fork is left as it is, because replicas could put those parts on another branch.
+//! [`crate::losses`] can drop it. One that overlaps another branch of a fork is left as it is, because losses and
+//! copies are identified by their sequences.
 
 use cbb_format::SequenceSet;
 use cbb_storage::cold::Extent;
@@ -46,7 +47,9 @@ impl Context {
 
     /// Writes the entries of `extent` that are not `damaged` again, and returns whether the extent can be dropped.
     pub async fn copy_intact_blocks(&self, extent: &Extent, damaged: &SequenceSet) -> Result<bool, ArchiveError> {
-        if damaged.is_empty() || self.is_forked(extent.summary.stream) || !self.is_beyond_repair(extent).await {
+        let mut branches = self.store.get_ranges(&extent.summary.stream);
+        branches.retain(|range| range.sequences.intersect(&extent.summary.range.sequences).is_some());
+        if damaged.is_empty() || branches.len() > 1 || !self.is_beyond_repair(extent).await {
             return Ok(false);
         }
         let sequences = self.list_uncopied_sequences(extent, damaged, &[]).await?;

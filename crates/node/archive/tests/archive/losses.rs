@@ -219,6 +219,23 @@ async fn returned_object_fills_the_rest_of_a_partly_resent_block() {
     assert_eq!(node.count_damage_reports().await, 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_destroyed_block_is_served_if_the_fork_is_outside_its_extent() {
+    let chain = TestChain::generate(0, 1200);
+    let branches = [chain.build_record(1000, 1199), chain.fork_at(1100).build_record(1100, 1199)];
+    for (first, last, expected) in [(0, 99, &[(0, 99), (500, 1199)][..]), (0, 499, &[(0, 1199)])] {
+        let node = open_with_destroyed_block(build_two_blocks(&chain)[..10].to_vec()).await;
+        archive_records(&node.store, &node.archive, branches.to_vec()).await;
+        node.store.insert(vec![chain.build_record(first, last)], Priority::Bulk).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(list_runs(&node.store, &chain, |_| true).await, expected);
+            let page = node.store.read_records(&chain.stream, SequenceRange::new(1199, 1199), usize::MAX).await;
+            assert_eq!(page.unwrap().records.len(), branches.len());
+            archive_records(&node.store, &node.archive, Vec::new()).await;
+        }
+    }
+}
+
 /// Inserts a copy of the first record of a forked chain whose first block is destroyed.
 async fn insert_copy_into_damaged_fork() -> (NodeWithLoss, TestChain) {
     let chain = TestChain::generate(0, 1000);
