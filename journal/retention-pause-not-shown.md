@@ -7,7 +7,7 @@ pass applied them.
 
 **Cause.** Only the pass computed the pause.
 
-**Fix.** The list uses the same function, and prints the end of the pause. `cbb status` does not call it a problem, because
-it is intended.
+**Fix.** The list uses the same function, and prints the end of the pause. So does `cbb status`, which does not call it a problem,
+because it is intended.
 
 **Test.** `retention_list_names_the_pause_after_a_restore`.

@@ -5,7 +5,7 @@ use indicatif::{DecimalBytes, HumanCount, HumanDuration};
 
 use crate::context::Context;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::output::{ListFormat, escape_control_characters, print_json, print_table};
+use crate::output::{ListFormat, escape_control_characters, print_json, print_table, shorten_time};
 
 /// Show the cluster's health at a glance
 #[derive(clap::Args)]
@@ -31,9 +31,11 @@ fn print_status(status: &ClusterStatus) -> std::io::Result<()> {
     let verdict = if status.problems.is_empty() { "healthy" } else { "needs attention" };
     let problems = status.problems.iter().map(|problem| ["Problem".to_owned(), problem.clone()]);
     let summary = build_summary(status).map(|(label, value)| [label.to_owned(), value]);
+    let describe_pause =
+        |time: &String| ["Retention".to_owned(), format!("paused at least until {}", shorten_time(time))];
     print_table(
         ["Fleet", &format!("{}: {verdict}", escape_control_characters(&status.fleet))],
-        problems.chain(summary),
+        problems.chain(summary).chain(status.retention_paused_until.iter().map(describe_pause)),
     )?;
     crate::output::print_line("")?;
     print_table(

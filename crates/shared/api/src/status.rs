@@ -152,4 +152,7 @@ pub struct ClusterStatus {
     pub checkpoint_age_seconds: Option<f64>,
     /// When the first disk will be full.
     pub days_until_full: Option<f64>,
+    /// The earliest end of the pause of scheduled retention after a restore or a rollback.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention_paused_until: Option<String>,
 }

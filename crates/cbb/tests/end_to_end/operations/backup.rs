@@ -89,11 +89,12 @@ async fn check_restore_from_sole_survivor(state_index: usize) {
 async fn retention_list_names_the_pause_after_a_restore() {
     let cluster = TestCluster::start().await;
     let is_paused = async || cluster.run("retention list").await.assert_success().stdout.contains("is paused");
-    assert!(!is_paused().await);
+    let has_status_line = async || cluster.run("status").await.assert_success().stdout.contains("paused at least");
+    assert!(!is_paused().await && !has_status_line().await);
     cluster.run("backup --output backup").await.assert_success();
     cluster.nodes.stop().await.unwrap();
     restore_cluster(&cluster).await;
-    assert!(is_paused().await);
+    assert!(is_paused().await && has_status_line().await);
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ use super::{collect_node_status, count_missing_copies};
 use crate::Node;
 use crate::finding_scope::contains_finding;
 use crate::findings::format_finding_kind;
+use crate::history::find_retention_pause;
 
 /// Longer than a node waits for a paused peer while it counts missing copies.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
@@ -170,6 +171,7 @@ pub async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> ClusterSt
         checkpoint_age_seconds: checkpoint_time
             .map(|time| node.get_wall_time().saturating_sub(time).max(0) as f64 / NANOSECONDS_PER_SECOND as f64),
         days_until_full: details().filter_map(|details| details.days_until_full).min_by(f64::total_cmp),
+        retention_paused_until: find_retention_pause(&state, node.get_wall_time()).map(cbb_api::window::format_time),
         nodes,
     }
 }
