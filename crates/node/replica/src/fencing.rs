@@ -143,6 +143,7 @@ impl Context {
         records.retain(|record| {
             let robot = record.get_summary().stream.robot;
             let is_accepted = !removed_robots.contains(&robot)
+                && !self.mesh.is_removed()
                 && state.get_robot_shard(robot).is_some_and(|shard| {
                     shard.epoch <= coordinator_version
                         && shard.replicas.contains(&self.node_id)

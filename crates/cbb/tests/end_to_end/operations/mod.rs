@@ -3,6 +3,7 @@
 pub mod backup;
 mod faulty_nodes;
 mod membership;
+mod removal;
 mod restarts;
 mod warehouse;
 pub mod workload;

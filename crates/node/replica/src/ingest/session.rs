@@ -306,6 +306,10 @@ impl Connection {
                 None => read_large_frame(reader, &self.has_received).await?,
             };
             self.has_received.store(true, Ordering::Relaxed);
+            // A refusal would keep the robot on this connection, with an outdated placement.
+            if context.mesh.is_removed() {
+                return Err(io::Error::other("this node has been removed from the cluster"));
+            }
             match frame.decode()? {
                 RobotMessage::Segment { is_expedited } => {
                     let bytes = frame.attachment;

@@ -5,6 +5,7 @@ pub mod backup;
 pub mod health;
 pub mod key_rotation;
 mod load_measurement;
+mod removal;
 pub mod stop_check;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     stop_check::register_handlers(node);
     backup::register_handler(node);
     key_rotation::start(node);
+    removal::start(node);
     archived_state::start(node);
     if node.history.archive.is_shared() {
         node.tasks.spawn(archived_state::archive_changes(Arc::downgrade(node)));

@@ -14,7 +14,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::{
-    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RpcError, Shared, TrafficClass,
+    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, REMOVAL_CALL_ID, RequestHeader, ResponseHeader, RpcError,
+    Shared, TrafficClass,
 };
 use crate::{FrameReader, FrameWriter, TlsIdentity};
 
@@ -179,6 +180,10 @@ async fn exchange_frames(
         loop {
             let frame = reader.read_frame().await?;
             let ResponseHeader { call_id, body } = frame.decode()?;
+            if call_id == REMOVAL_CALL_ID {
+                shared.note_removal();
+                return Err(io::Error::other("this node has been removed from the cluster"));
+            }
             let mut state = link.state.lock();
             state.silent_since = None;
             if let Some(sender) = state.pending.remove(&call_id) {

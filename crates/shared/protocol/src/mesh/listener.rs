@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_format::{NodeId, PublicKey};
@@ -15,8 +16,8 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
 use super::{
-    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RobotConnection, Shared,
-    TrafficClass,
+    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, REMOVAL_CALL_ID, RequestHeader, ResponseHeader, RobotConnection,
+    Shared, TrafficClass,
 };
 use crate::tls::{Acceptor, HelloRecord};
 use crate::{FrameReader, FrameWriter, robot};
@@ -106,11 +107,15 @@ async fn route_connection(
             .robot_handler
             .read()
             .clone()
+            .filter(|_| !shared.is_removed.load(Ordering::Relaxed))
             .ok_or_else(|| io::Error::other("the node does not accept robots now"))?;
         handler(RobotConnection { stream, public_key, remote_address: remote_address.to_owned() });
         return Ok(());
     }
     let peer = shared.peers.read().values().find(|peer| peer.public_keys.contains(&public_key)).map(|peer| peer.id);
+    if peer.is_none() && shared.removed_keys.read().contains(&public_key) {
+        return tokio::time::timeout(HANDSHAKE_TIMEOUT, report_removal(stream)).await?;
+    }
     let caller = peer.ok_or_else(|| io::Error::other(format!("public_key={public_key} belongs to no node")))?;
     let (input, output) = tokio::io::split(stream);
     let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
@@ -122,6 +127,15 @@ async fn route_connection(
         tracing::debug!(%error, %caller, "connection from a peer ended");
     });
     Ok(())
+}
+
+async fn report_removal(stream: crate::TlsStream) -> io::Result<()> {
+    let (mut input, output) = tokio::io::split(stream);
+    let mut writer = FrameWriter::new(output);
+    writer.queue_frame(&ResponseHeader { call_id: REMOVAL_CALL_ID, body: Err(String::new()) }, None);
+    writer.flush().await?;
+    // Closing with unread requests would reset the connection, which can discard the response.
+    tokio::io::copy(&mut input, &mut tokio::io::sink()).await.map(drop)
 }
 
 async fn serve_calls(

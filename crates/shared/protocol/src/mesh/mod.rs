@@ -8,6 +8,7 @@ mod listener;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +32,8 @@ const MAX_FRAME_BYTES: usize = 512 << 20;
 
 /// In place of a method: the caller no longer waits for the call with this id.
 const CANCEL_METHOD: &str = "";
+/// In place of a response's call id: the caller has been removed from the cluster.
+const REMOVAL_CALL_ID: u64 = u64::MAX;
 
 /// Another node.
 pub type Peer = crate::robot::NodeContact;
@@ -129,6 +132,9 @@ struct Shared {
     keys: Arc<KeyRing>,
     address: String,
     peers: RwLock<BTreeMap<NodeId, Peer>>,
+    /// The keys of the nodes that have been removed from the cluster.
+    removed_keys: RwLock<BTreeSet<PublicKey>>,
+    is_removed: AtomicBool,
     handlers: RwLock<BTreeMap<&'static str, Handler>>,
     robot_handler: RwLock<Option<RobotHandler>>,
     links: Mutex<BTreeMap<(NodeId, Channel), Arc<Link>>>,
@@ -140,6 +146,12 @@ struct Shared {
 }
 
 impl Shared {
+    fn note_removal(&self) {
+        if !self.is_removed.swap(true, Ordering::Relaxed) {
+            tracing::error!("this node has been removed from the cluster, and accepts no more events; stop it");
+        }
+    }
+
     /// Starts the task of the connection of `channel`. The handlers of its calls run beside it.
     fn spawn_connection(&self, channel: Channel, task: impl Future<Output = ()> + Send + 'static) {
         let runtime = match channel.traffic_class {
@@ -186,6 +198,8 @@ impl Mesh {
             keys: Arc::new(KeyRing::new(key)),
             address: listener.get_address()?,
             peers: RwLock::default(),
+            removed_keys: RwLock::default(),
+            is_removed: false.into(),
             handlers: RwLock::default(),
             robot_handler: RwLock::default(),
             links: Mutex::default(),
@@ -217,6 +231,21 @@ impl Mesh {
     /// Replaces the set of nodes that may be called and that may call this node.
     pub fn set_peers(&self, peers: impl IntoIterator<Item = Peer>) {
         *self.0.peers.write() = peers.into_iter().map(|peer| (peer.id, peer)).collect();
+    }
+
+    /// Replaces the keys whose holders are told, when they connect, that they have been removed from the cluster.
+    pub fn set_removed_keys(&self, public_keys: impl IntoIterator<Item = PublicKey>) {
+        *self.0.removed_keys.write() = public_keys.into_iter().collect();
+    }
+
+    /// Notes that this node has been removed from the cluster.
+    pub fn note_removal(&self) {
+        self.0.note_removal();
+    }
+
+    /// Whether this node has learned, since its start, that it has been removed. Its own control state never says so.
+    pub fn is_removed(&self) -> bool {
+        self.0.is_removed.load(Ordering::Relaxed)
     }
 
     /// Makes `current` the key of all later calls. Clients that have pinned one of `others` can still connect.

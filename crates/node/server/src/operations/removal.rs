@@ -1,0 +1,60 @@
+//! Lets a removed node learn of its removal. It receives no control state any more, so two such nodes would otherwise
+//! remain a write quorum of their former shards.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use cbb_archive::ArchiveError;
+use cbb_consensus::Control;
+use cbb_control_state::{NodeStatus, Nodes};
+use cbb_protocol::Mesh;
+
+use super::archived_state::{list_copies, read_latest_copy};
+use crate::Node;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const ARCHIVE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(super) fn start(node: &Arc<Node>) {
+    node.tasks.spawn(update_removed_keys(node.control.clone(), node.mesh.clone()));
+    node.tasks.spawn(watch_archive(Arc::downgrade(node)));
+}
+
+async fn update_removed_keys(control: Control, mesh: Mesh) {
+    let (mut states, mut nodes) = (control.subscribe(), Nodes::default());
+    while states.wait_for(|state| !state.nodes.ptr_eq(&nodes)).await.is_ok() {
+        nodes = control.get_state().nodes.clone();
+        let removed_nodes = nodes.iter().filter(|node| node.status == NodeStatus::Removed);
+        mesh.set_removed_keys(removed_nodes.flat_map(|node| node.iter_keys()).map(|key| key.public_key));
+    }
+}
+
+/// Reads the archived state while this node has no leader, since it may then reach no member either.
+async fn watch_archive(node: Weak<Node>) {
+    let (mut delay, mut checked_number) = (POLL_INTERVAL, 0);
+    loop {
+        tokio::time::sleep(std::mem::replace(&mut delay, POLL_INTERVAL)).await;
+        let Some(node) = node.upgrade().filter(|node| !node.mesh.is_removed()) else { return };
+        if node.control.get_status().leader.is_none() {
+            delay = ARCHIVE_CHECK_INTERVAL;
+            match check_latest_copy(&node, checked_number).await {
+                Ok(number) => checked_number = number,
+                Err(error) => tracing::debug!(%error, "cannot check the archive for the removal of this node"),
+            }
+        }
+    }
+}
+
+/// Notes a removal that a copy after `checked_number` shows. Returns the number up to which the copies are checked.
+async fn check_latest_copy(node: &Node, checked_number: u64) -> Result<u64, ArchiveError> {
+    let Some(objects) = &node.history.state_archiver.objects else { return Ok(0) };
+    let checked_number = checked_number.max(node.control.get_state().state_archive.reserved_number);
+    let mut copies = list_copies(objects).await?;
+    copies.retain(|(number, _)| *number > checked_number);
+    if let (Some(copy), _) = read_latest_copy(objects, &copies).await?
+        && copy.state.nodes.get(node.id).is_some_and(|it| it.status == NodeStatus::Removed)
+    {
+        node.mesh.note_removal();
+    }
+    Ok(copies.last().map_or(checked_number, |(number, _)| *number))
+}
