@@ -40,6 +40,7 @@ from pydantic import BaseModel, ConfigDict, Field, ValidationError
 T = TypeVar("T")
 MIN, MAX = -(2**63), 2**63 - 1
 MAX_U64 = 2**64 - 1
+DELAY_UNIT_NS = 2 * 10**6
 MIB = 2**20
 SEALED, AFTER_REVOCATION, UNSEALED = 0, 1, 2
 LATE_WITNESS_NS = 60 * 10**9
@@ -299,6 +300,7 @@ class Entry:
     hlc: int
     durable_count: int
     flags: int  # The sum of 1 (urgent), 2 (retained) and 4 (observed).
+    delay: int  # In units of DELAY_UNIT_NS.
     type: str
     zone: str
     source: str
@@ -322,6 +324,10 @@ class Entry:
     def get_id(self) -> EntryId:
         return self.chain, self.sequence, self.hash
 
+    def get_event_time(self) -> Interval:
+        earliest = saturate_time(self.time.earliest - self.delay * DELAY_UNIT_NS)
+        return Interval(earliest, self.time.latest)
+
     def get_token(self) -> Token:
         return Token(self.chain, self.sequence, self.boot, self.hlc, self.durable_count, self.hash)
 
@@ -333,7 +339,7 @@ def encode_name(name: str) -> bytes:
 
 def compute_entry_hash(entry: Entry) -> bytes:
     flags = entry.flags + 8 * bool(entry.pose) + 16 * bool(entry.subjects)
-    flags += 32 * bool(entry.citations)
+    flags += 32 * bool(entry.citations) + 64 * bool(entry.delay)
     prefix = struct.pack("<BBQIQ", 0x10, flags, entry.sequence, entry.boot, entry.monotonic_time)
     prefix += struct.pack("<qQQ", entry.wall_time, entry.hlc, entry.durable_count)
     prefix += entry.payload_digest
@@ -346,6 +352,8 @@ def compute_entry_hash(entry: Entry) -> bytes:
     if entry.citations:
         prefix += struct.pack("<H", len(entry.citations))
         prefix += b"".join(citation.encode() for citation in entry.citations)
+    if entry.delay:
+        prefix += bytes([entry.delay])
     return hash_bytes(prefix, bytes(-len(prefix) % 64), entry.previous_hash)
 
 
@@ -470,7 +478,7 @@ def read_entries(
         return rows.read_reference(names, rows.read_name)
 
     for sequence in sequences:
-        flags = rows.read_varint(0x1FFF)
+        flags = rows.read_varint(0x1FFFFF)
         entry_type = read_name_reference()
         elapsed = rows.read_zigzag()
         monotonic_time = (monotonic_time + elapsed) % 2**64
@@ -516,6 +524,7 @@ def read_entries(
             hlc=hlc,
             durable_count=durable_count,
             flags=(flags >> 8) & 7,
+            delay=flags >> 13,
             type=entry_type,
             zone=zone,
             source=source,
@@ -2291,7 +2300,7 @@ def find_matching_entries(robot: Robot, selection: Selection) -> list[Entry]:
         entry
         for entry in robot.entries.values()
         if (entry.type in types if types else is_listable_type(entry, selection))
-        and any(map(entry.time.overlaps, windows))
+        and any(map(entry.get_event_time().overlaps, windows))
     ]
 
 
@@ -2878,7 +2887,7 @@ def describe_event(report: Report, robot_name: str, entry: Entry) -> dict[str, o
         "zone": entry.zone,
         "class": ("sealed", "after_revocation", "unsealed")[report.get_class(robot_name, entry)],
         "context": is_context,
-        "earliest": entry.time.earliest,
+        "earliest": entry.get_event_time().earliest,
         "latest": entry.time.latest,
         "time_basis": entry.time_basis,
         "cited_hashes": [citation.token.hash.hex() for citation in entry.citations],

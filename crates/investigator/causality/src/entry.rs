@@ -1,6 +1,6 @@
 //! The fields of an entry that time, order and coverage depend on.
 
-use cbb_format::ClockReading;
+use cbb_format::{ClockReading, EntryDelay};
 
 use crate::to_signed_time;
 
@@ -47,6 +47,8 @@ pub struct ChainEntry {
     pub wall_time: i64,
     /// Hybrid logical clock.
     pub hlc: u64,
+    /// How long before the entry its event can have happened.
+    pub delay: EntryDelay,
     /// The role of the entry in coverage.
     pub kind: EntryKind,
     /// Whether this entry's hash covers the preceding entry of the list, with nothing missing
@@ -64,6 +66,7 @@ impl ChainEntry {
             monotonic_time: to_signed_time(clocks.monotonic_time),
             wall_time: clocks.wall_time,
             hlc: clocks.hlc,
+            delay: EntryDelay::ZERO,
             kind: if sequence == 0 { EntryKind::Genesis } else { EntryKind::Ordinary },
             is_linked,
         }

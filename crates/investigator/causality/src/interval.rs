@@ -1,5 +1,6 @@
 //! Intervals of true time and query windows. All times are nanoseconds since the Unix epoch.
 
+use cbb_format::EntryDelay;
 use cbb_format::TimeInterval;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,12 @@ impl Interval {
     /// Returns whether the true time can be inside `window`.
     pub fn overlaps(self, window: Window) -> bool {
         !self.is_before(window) && !self.is_after(window)
+    }
+
+    /// Returns the bounds of the event of an entry with these bounds and `delay`.
+    #[inline]
+    pub fn add_delay(self, delay: EntryDelay) -> Self {
+        Self { earliest: self.earliest.saturating_sub(delay.to_nanoseconds()), ..self }
     }
 }
 
@@ -121,6 +128,12 @@ pub struct EntryTime {
 }
 
 impl EntryTime {
+    /// Returns the bounds of the event of an entry with `delay`. Unlike those of entries, they can decrease along a chain.
+    #[inline]
+    pub fn add_delay(self, delay: EntryDelay) -> Self {
+        Self { interval: self.interval.add_delay(delay), proven: self.proven.add_delay(delay), ..self }
+    }
+
     /// Returns the tightest bounds that do not depend on a wall clock.
     pub fn without_wall_clock(&self) -> Interval {
         match self.basis {

@@ -71,7 +71,10 @@ pub fn relate(tracks: &[Track<'_>], first: NodeId, second: NodeId) -> Relation {
         }
     }
     for (earlier, later, _, kind) in directions {
-        let [earlier, later] = [earlier, later].map(|node| tracks[node.track as usize].times[node.index as usize]);
+        let [earlier, later] = [earlier, later].map(|node| {
+            let (track, index) = (&tracks[node.track as usize], node.index as usize);
+            track.times[index].add_delay(track.entries[index].delay)
+        });
         if earlier.interval.latest < later.interval.earliest {
             let is_proven = earlier.proven.latest < later.proven.earliest;
             let basis = if is_proven { TimeBasis::Proven } else { earlier.basis.max(later.basis) };

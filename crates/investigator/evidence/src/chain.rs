@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cbb_causality::{ChainEntry, EntryKind, Timeline};
+use cbb_causality::{ChainEntry, EntryKind, EntryTime, Timeline};
 use cbb_format::system::{self, SystemEvent};
 use cbb_format::{ChainId, Hash, Header, SequenceRange, SequenceSet, StreamClass};
 use cbb_spill::SpillVec;
@@ -67,6 +67,12 @@ impl Branch {
     pub fn get_hash(&self, index: usize, segments: &[LoadedSegment]) -> Hash {
         let location = self.locations[index];
         segments[location.segment as usize].decoded.get_hashes()[location.row as usize]
+    }
+
+    /// Returns the bounds of the event of the entry at `index`.
+    #[inline]
+    pub fn get_event_time(&self, index: usize) -> EntryTime {
+        self.timeline.times[index].add_delay(self.entries[index].delay)
     }
 
     /// Returns whether the predecessor of the entry at `index` is loaded.
@@ -191,7 +197,8 @@ impl Linker<'_> {
                 (self.choose_branch(segment.chain, class, header, predecessor), predecessor.is_some())
             }
         };
-        self.branches[branch].push(ChainEntry::new(header.sequence, header.into(), is_linked), location);
+        let entry = ChainEntry::new(header.sequence, header.into(), is_linked);
+        self.branches[branch].push(ChainEntry { delay: header.flags.delay, ..entry }, location);
         Some(branch)
     }
 

@@ -138,12 +138,17 @@ impl<'a> Event<'a> {
 
     /// The tightest bounds on the true time.
     pub fn interval(&self) -> Interval {
+        self.branch.get_event_time(self.id.index as usize).interval
+    }
+
+    /// The bounds on the time of the entry, without the event's delay. They ascend along a chain.
+    pub fn entry_interval(&self) -> Interval {
         self.branch.timeline.times[self.id.index as usize].interval
     }
 
     /// The bounds on the true time that depend on no robot clock.
     pub fn proven_interval(&self) -> Interval {
-        self.branch.timeline.times[self.id.index as usize].proven
+        self.branch.get_event_time(self.id.index as usize).proven
     }
 
     /// What [`Event::interval`] depends on.

@@ -71,7 +71,7 @@ impl Answer {
             for citation in &self.robots[robot_index].indexes[branch_index].citations {
                 let Some(target) = self.table.resolve(&self.robots, &citation.token).target else { continue };
                 let citing = EventId { track, index: citation.index };
-                let [cause, effect] = [target, citing].map(|id| self.get_event_by_id(id).interval());
+                let [cause, effect] = [target, citing].map(|id| self.get_event_by_id(id).entry_interval());
                 if (citation.is_unmerged && effect.overlaps(window)) || cause.earliest > effect.latest {
                     ends.extend([target, citing]);
                 }

@@ -169,7 +169,7 @@ impl Answer {
             self.list_entry_ids(robot_index).map(|id| self.get_event_by_id(id)).filter(|event| event.is_listed());
         let excerpts = events.map(|event| {
             let is_withheld = event.is_withheld() || redaction.applies_to(event.robot(), event.event_type());
-            writer.write(event.segment, event.row, event.interval(), is_withheld)
+            writer.write(event.segment, event.row, event.entry_interval(), is_withheld)
         });
         excerpts.collect()
     }

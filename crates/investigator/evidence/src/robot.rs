@@ -262,7 +262,7 @@ impl DecodedRobot {
     /// Returns whether the robot is selected, and the entry at `index` of `branch` overlaps the window. Every route reads
     /// such an entry, unless it is skipped or streamed.
     pub(crate) fn is_in_selected_window(&self, header: &EvidenceHeader, branch: &Branch, index: usize) -> bool {
-        self.is_selected() && branch.timeline.times[index].interval.overlaps(header.selection.window())
+        self.is_selected() && branch.get_event_time(index).interval.overlaps(header.selection.window())
     }
 
     /// Returns the number of such entries, with the skipped and the streamed ones.
@@ -360,7 +360,8 @@ impl DecodedRobot {
         index.lengths.reserve_exact(branch.entries.len());
         for (entry_index, (location, time)) in (0..).zip(branch.locations.iter().zip(&branch.timeline.times)) {
             let entry = self.get_entry(*location);
-            let is_matching = windows.iter().any(|&window| time.interval.overlaps(window))
+            let event_interval = branch.get_event_time(entry_index as usize).interval;
+            let is_matching = windows.iter().any(|&window| event_interval.overlaps(window))
                 && header.selection.accepts_type(entry.event_type());
             index.is_matching.push(is_matching);
             index.lengths.push(entry.estimate_length() as u32);

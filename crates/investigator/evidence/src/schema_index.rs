@@ -48,7 +48,7 @@ impl SchemaIndex {
         let has_earlier_hole = summary.incomplete.iter().any(|span| {
             use Reason::{BacklogPending, Gap, RecorderLoss, ReplicasUnavailable};
             matches!(span.reason, BacklogPending | Gap | RecorderLoss | ReplicasUnavailable)
-                && span.from < event.interval().earliest
+                && span.from < event.entry_interval().earliest
                 && span.robot == event.robot()
         });
         let window = answer.get_header().selection.window();

@@ -92,9 +92,9 @@ impl SiteScope {
         let listings = Listings::new(header, robots, &table);
         Ok((0..table.get_track_count()).any(|track| {
             let (robot, branch) = table.get_branch(robots, track);
-            (0..).zip(&branch.timeline.times).any(|(index, time)| {
+            (0..branch.entries.len() as u32).any(|index| {
                 listings.get(EventId { track, index }) != Listing::Omitted
-                    && !self.overlaps(&robot.record, time.interval)
+                    && !self.overlaps(&robot.record, branch.get_event_time(index as usize).interval)
             })
         }))
     }

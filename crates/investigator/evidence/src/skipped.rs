@@ -21,7 +21,7 @@ pub struct SkippedEntries {
 impl SkippedEntries {
     /// Returns whether the second summary continues the first without a restart or an unmerged citation.
     pub(crate) fn is_continued_regularly([previous, next]: [&Summary; 2]) -> bool {
-        const REGULAR_FLAGS: u16 = SummaryFlags::URGENT.0 | SummaryFlags::RETAINED.0;
+        const REGULAR_FLAGS: u16 = SummaryFlags::URGENT.0 | SummaryFlags::RETAINED.0 | SummaryFlags::DELAYED.0;
         (previous.flags.0 | next.flags.0) & !REGULAR_FLAGS == 0
             && previous.range.is_continued_by(&next.range)
             && previous.first.boot == next.last.boot

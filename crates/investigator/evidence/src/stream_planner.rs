@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use cbb_causality::{ClockPolicy, EntryTime, EventRegion, estimate_end_times};
 use cbb_format::system::{self, is_system_type};
 use cbb_format::{
-    DecodedSegment, FormatError, NANOSECONDS_PER_SECOND, NameHash, RecordMetadata, Segment, SequenceRange, SequenceSet,
-    StoredRecord, Summary, SummaryFlags,
+    DecodedSegment, EntryDelay, FormatError, NANOSECONDS_PER_SECOND, NameHash, RecordMetadata, Segment, SequenceRange,
+    SequenceSet, StoredRecord, Summary, SummaryFlags,
 };
 use serde::{Deserialize, Serialize};
 
@@ -219,7 +219,9 @@ impl StreamPlanner {
     fn list_unneeded_entries(&self) -> SequenceSet {
         let (window, count) = (self.criteria.selected_window, self.records.len());
         let before = (0..self.times.partition_point(|[_, last]| last.interval.is_before(window))).rev();
-        let after = self.times.partition_point(|[first, _]| !first.interval.is_after(window))..count;
+        let has_delay = self.records.iter().any(|record| record.summary.flags.intersects(SummaryFlags::DELAYED));
+        let delay = if has_delay { EntryDelay::MAX } else { EntryDelay::ZERO };
+        let after = self.times.partition_point(|[first, _]| !first.interval.add_delay(delay).is_after(window))..count;
         let mut unneeded = Vec::new();
         for side in [Vec::from_iter(before), Vec::from_iter(after)] {
             let get_summary = |index: usize| &self.records[index].summary;

@@ -121,7 +121,7 @@ impl Session {
             let count_found = |(group, window): &(Vec<Match>, Window)| {
                 let members = BTreeSet::from_iter(iter_events(&answer, &collect_positions(group)).map(|it| it.id()));
                 let found = matches.iter().filter(|(event, _)| members.contains(&event.id()));
-                let scanned_count = found.clone().filter(|(event, _)| event.interval().overlaps(*window)).count();
+                let scanned_count = found.clone().filter(|(event, _)| event.entry_interval().overlaps(*window)).count();
                 found.count().min(scanned_count + 1)
             };
             if let SearchOutput::Events { limit, .. } = search.output

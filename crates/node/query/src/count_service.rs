@@ -47,6 +47,7 @@ impl StreamCount {
     fn add_block(&mut self, candidates: Candidates, counter: &Counter, is_unique: bool) -> Result<(), ServiceError> {
         let mut matches = Vec::new();
         candidates.visit_matches(|entry, interval| {
+            let interval = interval.add_delay(entry.header.flags.delay);
             matches.push((entry.header.sequence, Name::from(entry.event_type), Name::from(entry.zone), interval));
         })?;
         // Records can overlap each other.

@@ -19,7 +19,10 @@ use crate::presence_proof::{FetchedSeal, LookupInterrupt, PresenceProof};
 use crate::retained_search::add_retained;
 use crate::service::{Service, ServiceError, concatenate_records, get_holding_status};
 use crate::type_filter::TypeFilter;
-use crate::window_search::{Block, find_proven_range, list_summaries, locate_window, narrow_to_records};
+use crate::window_search::{
+    Block, add_max_delay, find_delayed_blocks, find_proven_range, has_later_delay, list_summaries, locate_window,
+    narrow_to_records,
+};
 use crate::zone_search::{ZoneChange, find_zone_change};
 
 /// For a longer window, the size of each stream's part is checked before its blocks are listed.
@@ -327,7 +330,7 @@ fn is_settled(index: &StreamIndex<'_>, status: &StreamStatus, scope: &Scope) -> 
     let is_past_window = |time: TimeInterval| time.earliest > scope.window.to.saturating_add(SETTLED_MARGIN_NS);
     Ok(status.ranges.len() == 1
         && !status.is_forked
-        && (!scope.types.is_empty()
+        && ((!scope.types.is_empty() && !has_later_delay(index, scope.window)?)
             || find_head(index, status)?.and_then(|it| it.time_estimate).is_some_and(is_past_window))
         && index.find_last_block(SequenceRange::ALL, cbb_format::loss::is_declared)?.is_none())
 }
@@ -351,13 +354,15 @@ fn look_up_window(
     let policy = scope.get_clock_policy(subject.enrolled_at);
     let (blocks, narrowed) = match subject.need {
         Need::ProvenWindow => {
-            let ranges = index.find_proven_ranges(scope.window.get_min_receipt(), scope.window.to)?;
+            let ranges = index.find_proven_ranges(scope.window.get_min_receipt(), add_max_delay(scope.window).to)?;
             (index.collect_blocks(&ranges, |_| true)?.into_iter().map(Block::Stored).collect(), Default::default())
         }
         _ => locate_window(index, scope.window, &policy)?,
     };
     let summaries = list_summaries(&blocks);
-    if is_bystander && !summaries[narrowed.overlapping.clone()].iter().copied().any(concerns_result) {
+    let delayed_blocks = find_delayed_blocks(index, scope.window, &policy)?;
+    let iter_overlapping = || summaries[narrowed.overlapping.clone()].iter().copied().chain(&delayed_blocks);
+    if is_bystander && !iter_overlapping().any(concerns_result) {
         return Ok(None);
     }
     if matches!(subject.need, Need::OutOfService) && !contradicts_service(&summaries, scope.window, &policy) {
@@ -390,6 +395,7 @@ fn look_up_window(
     let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
         && status.key.class == StreamClass::Sealed
         && losses.is_empty()
+        && delayed_blocks.iter().all(|summary| summary.subjects.is_empty())
         && !lacks_loss_declaration
         && zone_change.as_ref().is_none_or(|change| change.is_after_move)
         && !has_branches;
@@ -454,6 +460,8 @@ fn look_up_window(
         ranges.extend(run.first().map(|first| SequenceRange::new(first.range.sequences.first, start)));
         index.find_anchors(&ranges)?.into_iter().chain(ranges).for_each(|range| needed.insert(range));
     }
+    let delayed = SequenceSet::from_iter(delayed_blocks.iter().map(|it| it.range.sequences)).subtract(&undated);
+    index.find_anchors(delayed.get_ranges())?.iter().chain(delayed.get_ranges()).for_each(|it| needed.insert(*it));
     let has_loss = !losses.is_empty();
     index.find_anchors(&losses)?.into_iter().chain(losses).for_each(|range| needed.insert(range));
     if needs_window && subject.needs_genesis {
@@ -478,7 +486,7 @@ fn look_up_window(
         payload_bytes,
         has_loss,
         lacks_loss_declaration,
-        has_subjects: summaries[narrowed.overlapping.clone()].iter().any(|summary| !summary.subjects.is_empty()),
+        has_subjects: iter_overlapping().any(|summary| !summary.subjects.is_empty()),
         needed,
         spans_window: search.spans_window && undated.is_empty(),
         undated,

@@ -22,7 +22,7 @@ use crate::filter::EventFilter;
 use crate::messages::QuorumRead;
 use crate::revocation::Revocations;
 use crate::service::{Service, ServiceError};
-use crate::window_search::find_proven_range;
+use crate::window_search::{add_max_delay, find_proven_range};
 
 /// After this long a replica replies with what it has found and where to continue.
 pub(crate) const SCAN_DURATION: Duration = Duration::from_secs(2);
@@ -345,6 +345,7 @@ fn find_candidates(
     window: Window,
     is_newest_first: bool,
 ) -> Result<Progress, SearchInterrupt> {
+    let window = add_max_delay(window);
     let can_match =
         |summary: &Summary| summary.received_at >= window.get_min_receipt() && filter.filter.can_match_block(summary);
     let (mut blocks, mut rest, mut byte_count) = (Vec::new(), Some(sequences), 0);
@@ -415,7 +416,7 @@ impl Candidates {
         self.records.as_ref().map_or(ROUND_BYTES, |records| records.iter().map(StoredRecord::get_length).sum())
     }
 
-    /// Calls `visit` with each match and its bounds, record by record. It decompresses payloads
+    /// Calls `visit` with each match and the bounds of its entry, record by record. It decompresses payloads
     /// only for a condition on them.
     pub(crate) fn visit_matches(self, mut visit: impl FnMut(&Entry<'_>, Interval)) -> Result<(), ServiceError> {
         let (StreamFilter { filter, window, .. }, mut decoded) = (&self.filter, DecodedSegment::default());
@@ -434,7 +435,9 @@ impl Candidates {
                     continue;
                 }
                 let interval = self.estimate_time(record.get_summary(), header.boot, header.monotonic_time);
-                if interval.overlaps(*window) && filter.matches_payload(entry.payload.get_bytes().unwrap_or_default()) {
+                if interval.add_delay(header.flags.delay).overlaps(*window)
+                    && filter.matches_payload(entry.payload.get_bytes().unwrap_or_default())
+                {
                     visit(&entry, interval);
                 }
             }

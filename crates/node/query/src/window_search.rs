@@ -4,7 +4,9 @@
 //! a storm. Within the boot of an anchor, the monotonic clock leads straight to the window.
 
 use cbb_causality::{ClockPolicy, Narrowed, Window, narrow_window, to_signed_time};
-use cbb_format::{AnchorSummary, ClockReading, NANOSECONDS_PER_SECOND, SequenceRange, Summary, SummaryFlags};
+use cbb_format::{
+    AnchorSummary, ClockReading, EntryDelay, NANOSECONDS_PER_SECOND, SequenceRange, Summary, SummaryFlags,
+};
 use cbb_storage::{BlockSummary, ProvenRange, SearchInterrupt, Store, StoreError, StreamIndex, StreamStatus};
 
 /// Added on each side of a window for the round trips of other anchors.
@@ -61,13 +63,42 @@ fn merge_overlapping_blocks(blocks: Vec<BlockSummary>) -> Vec<Block> {
     merged
 }
 
-/// Returns the sequences outside which every entry is proven to be outside `window`.
+/// Returns the times of the entries whose events can be in `window`.
+pub(crate) fn add_max_delay(window: Window) -> Window {
+    Window { to: window.to.saturating_add(EntryDelay::MAX.to_nanoseconds()), ..window }
+}
+
+/// Returns whether the stream has a delayed entry that can be after `window`.
+pub(crate) fn has_later_delay(index: &StreamIndex<'_>, window: Window) -> Result<bool, SearchInterrupt> {
+    let min_receipt = Window { from: window.to, ..window }.get_min_receipt();
+    let is_delayed = |it: &Summary| it.flags.intersects(SummaryFlags::DELAYED) && it.received_at >= min_receipt;
+    Ok(index.find_last_block(SequenceRange::ALL, is_delayed)?.is_some())
+}
+
+/// Returns the stored blocks from the end of `window` to the last one whose delayed events can be in it.
+pub(crate) fn find_delayed_blocks(
+    index: &StreamIndex<'_>,
+    window: Window,
+    policy: &ClockPolicy,
+) -> Result<Vec<Summary>, SearchInterrupt> {
+    if !has_later_delay(index, window)? {
+        return Ok(Vec::new());
+    }
+    let (blocks, narrowed) = locate_window(index, add_max_delay(Window { from: window.to, ..window }), policy)?;
+    let mut summaries = Vec::from_iter(blocks[narrowed.overlapping].iter().map(|block| block.get_summary().clone()));
+    summaries.retain(|it| !it.flags.intersects(SummaryFlags::EXPIRED));
+    let last_index = summaries.iter().rposition(|it| it.flags.intersects(SummaryFlags::DELAYED));
+    summaries.truncate(last_index.map_or(0, |index| index + 1));
+    Ok(summaries)
+}
+
+/// Returns the sequences outside which every event is proven to be outside `window`.
 pub(crate) async fn find_proven_range(
     store: &Store,
     status: &StreamStatus,
     window: Window,
 ) -> Result<Option<SequenceRange>, StoreError> {
-    let stream = &status.key;
+    let (stream, window) = (&status.key, add_max_delay(window));
     let is_received_later = move |summary: &Summary| summary.received_at >= window.get_min_receipt();
     let Some(first) = store.find_first_block(stream, SequenceRange::ALL, is_received_later).await? else {
         return Ok(None);

@@ -1,7 +1,7 @@
 //! When the events of other processes and machines reached the recorder.
 //!
-//! An event that waited is dated back to its arrival, as far as the chain's head allows. If its entry can
-//! still be more than [`MAX_EVENT_DELAY`] late, the span from the event to the entry is incomplete.
+//! An event that waited is dated back to its arrival, as far as the chain's head allows. Its entry states the
+//! remaining delay. If that exceeds [`MAX_EVENT_DELAY`], the span from the event to the entry is incomplete.
 
 use std::time::Duration;
 

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use cbb_format::limits::{MAX_NAME_BYTES, MAX_SEGMENT_SEALS};
 use cbb_format::system::{self, Anchor, Genesis, SystemEvent};
 use cbb_format::{
-    BoundingBox, ChainId, ChainRange, ChannelSchema, Compression, Entry, Hash, Header, Name, SALT_RUN_LENGTH, SaltSeed,
-    SealBody, SegmentBuilder, SequenceRange, SigningKey, Token,
+    BoundingBox, ChainId, ChainRange, ChannelSchema, Compression, Entry, EntryDelay, EntryFlags, Hash, Header, Name,
+    SALT_RUN_LENGTH, SaltSeed, SealBody, SegmentBuilder, SequenceRange, SigningKey, Token,
 };
 use cbb_platform::{Clock, Platform};
 
@@ -31,6 +31,11 @@ const WRITE_BUFFER_RESERVE_BYTES: u64 = 2 << 20;
 const MAX_SPOOL_RESERVE_BYTES: u64 = 64 << 20;
 /// A builder's buffers are freed instead of reused if they exceed what doubling explains by this much.
 const MAX_UNUSED_BUILDER_BYTES: usize = 64 << 10;
+
+/// An entry states no delay below this. The libraries state no such age either.
+const MIN_STATED_DELAY_NS: u64 = 10_000_000;
+/// Nor does it state an uncertainty of the arrival below this, because streams are sampled only every 100 ms.
+const MIN_STATED_UNCERTAINTY_NS: u64 = 150_000_000;
 
 /// The number of observed vehicles whose zones are remembered.
 const MAX_VEHICLE_COUNT: usize = 16_384;
@@ -70,6 +75,12 @@ pub(crate) fn recycle_builder(mut builder: SegmentBuilder, resident_bytes: usize
 /// Whether an event of the monotonic time `event_time` is misdated by an entry of `entry_time`.
 fn is_late(event_time: u64, entry_time: u64) -> bool {
     entry_time.saturating_sub(event_time) > MAX_EVENT_DELAY.as_nanos() as u64
+}
+
+/// Returns the delay of an entry of the monotonic time `entry_time`, whose event is from `earliest` to `latest`.
+fn compute_delay(earliest: u64, latest: u64, entry_time: u64) -> EntryDelay {
+    let is_stated = entry_time - latest >= MIN_STATED_DELAY_NS || entry_time - earliest >= MIN_STATED_UNCERTAINTY_NS;
+    if is_stated { EntryDelay::from_nanoseconds(entry_time - earliest) } else { EntryDelay::ZERO }
 }
 
 fn contains_times(times: &Option<RangeInclusive<u64>>, earliest: u64, latest: u64) -> bool {
@@ -152,6 +163,8 @@ pub(crate) struct ChainWriter {
     refused_schema_types: BTreeSet<String>,
     /// The monotonic time of the entries that are being appended, if it is not the present.
     entry_time: Option<u64>,
+    /// The delay of the next entry that is not a system entry.
+    event_delay: EntryDelay,
     /// The monotonic times that the latest adjacent overflow entries make incomplete.
     declared_times: Option<RangeInclusive<u64>>,
     /// An earlier value of `declared_times`, and the sequence number of its last entry, which is not durable yet.
@@ -215,6 +228,7 @@ impl ChainWriter {
             previous_boot_end_time: 0,
             refused_schema_types: BTreeSet::new(),
             entry_time: None,
+            event_delay: EntryDelay::ZERO,
             declared_times: None,
             unwritten_declaration: None,
             durable_declared_times: None,
@@ -355,6 +369,7 @@ impl ChainWriter {
             self.backdated_loss_count = loss_count;
         }
         self.entry_time = Some(get_entry_time(self));
+        self.event_delay = compute_delay(earliest, latest, get_entry_time(self));
         self.append_deferred_entries();
         let token = self.append_located_event(event, update);
         if event.retained {
@@ -807,6 +822,7 @@ impl ChainWriter {
         if self.boot == self.head.boot {
             monotonic_time = monotonic_time.max(self.head.monotonic_time);
         }
+        let delay = if system::is_system_type(event.event_type) { EntryDelay::ZERO } else { self.event_delay };
         let header = Header {
             sequence,
             boot: self.boot,
@@ -814,6 +830,7 @@ impl ChainWriter {
             wall_time: self.clock.get_wall_time().saturating_sub_unsigned(now.saturating_sub(monotonic_time)),
             hlc: self.time_bounds.advance_hlc(monotonic_time, event.citations),
             durable_count: self.durable_count,
+            flags: EntryFlags { delay, ..EntryFlags::default() },
             ..Header::default()
         };
         if self.salt_seed.0 != sequence / SALT_RUN_LENGTH {

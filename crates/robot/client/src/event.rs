@@ -169,7 +169,8 @@ impl<'a> Event<'a> {
 
     /// Completes `header` with the event's flags and pose.
     pub(crate) fn to_entry(self, header: Header, current_zone: &'a str, seed: SaltSeed) -> Entry<'a> {
-        let flags = EntryFlags { urgent: self.urgent, retained: self.retained, observed: self.observed };
+        let flags =
+            EntryFlags { urgent: self.urgent, retained: self.retained, observed: self.observed, ..header.flags };
         Entry {
             header: Header { flags, pose: self.pose, ..header },
             event_type: self.event_type,

@@ -120,6 +120,29 @@ pub struct EntryFlags {
     pub retained: bool,
     /// A bridge observed the event and matched its citations; the subject signed neither.
     pub observed: bool,
+    pub delay: EntryDelay,
+}
+
+/// How long before its entry an event can have happened. Times ascend along a chain, so an event that waited
+/// cannot always have its own.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryDelay(pub(crate) u8);
+
+impl EntryDelay {
+    pub const ZERO: Self = Self(0);
+    /// A longer delay needs a declared loss.
+    pub const MAX: Self = Self(u8::MAX);
+    const UNIT_NS: u32 = 2_000_000;
+
+    /// Rounds `delay_ns` up, to at most [`Self::MAX`].
+    pub fn from_nanoseconds(delay_ns: u64) -> Self {
+        delay_ns.div_ceil(Self::UNIT_NS.into()).try_into().map_or(Self::MAX, Self)
+    }
+
+    #[inline]
+    pub fn to_nanoseconds(self) -> i64 {
+        i64::from(self.0) * i64::from(Self::UNIT_NS)
+    }
 }
 
 /// The fixed-size fields of an entry.
@@ -184,6 +207,7 @@ impl Entry<'_> {
             pose.is_some(),
             !self.subjects.is_empty(),
             !self.citations.is_empty(),
+            flags.delay != EntryDelay::ZERO,
         ];
         let mut fixed_fields = [0; 78];
         let mut fields = &mut fixed_fields[..];
@@ -212,6 +236,9 @@ impl Entry<'_> {
         if !self.citations.is_empty() {
             output.put_u16_le(self.citations.len() as u16);
             self.citations.iter().for_each(|citation| citation.write(output));
+        }
+        if flags.delay != EntryDelay::ZERO {
+            output.put_u8(flags.delay.0);
         }
         // A fixed length needs no call to `memset`.
         let end = start + (output.len() - start).next_multiple_of(SHA256_BLOCK_BYTES);

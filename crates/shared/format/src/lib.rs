@@ -22,7 +22,7 @@ mod time;
 mod token;
 
 pub use cbb_crypto::{Hash, KeyId, PublicKey, Signature, SigningKey};
-pub use entry::{Entry, EntryFlags, Header, Payload, SALT_RUN_LENGTH, Salt, SaltSeed};
+pub use entry::{Entry, EntryDelay, EntryFlags, Header, Payload, SALT_RUN_LENGTH, Salt, SaltSeed};
 pub use error::FormatError;
 pub use finding::{Finding, FindingId, FindingKind};
 pub use id::{ChainId, FleetId, Name, NodeId, RobotId, ShardId, SiteId};

@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::system::{Anchor, SystemEvent};
-use crate::{BoundingBox, ChainRange, DecodedSegment, Header, Name, Segment, StreamKey, TimeInterval, Timestamp};
+use crate::{
+    BoundingBox, ChainRange, DecodedSegment, EntryDelay, Header, Name, Segment, StreamKey, TimeInterval, Timestamp,
+};
 
 /// A 32-bit digest of a name. Equal digests only make a block a candidate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -81,6 +83,8 @@ impl SummaryFlags {
     pub const BOOT: Self = Self(1 << 4);
     pub const SHUTDOWN: Self = Self(1 << 5);
     pub const KEY: Self = Self(1 << 6);
+    /// An entry has an [`EntryDelay`].
+    pub const DELAYED: Self = Self(1 << 7);
     /// Retention has replaced some payloads by their digests.
     pub const REDACTED: Self = Self(1 << 14);
     /// Retention has deleted the entries; only a tombstone with their summary is left.
@@ -164,6 +168,7 @@ impl Summary {
             let header = decoded.get_header(index);
             summary.flags.insert_if(header.flags.urgent, SummaryFlags::URGENT);
             summary.flags.insert_if(header.flags.retained, SummaryFlags::RETAINED);
+            summary.flags.insert_if(header.flags.delay != EntryDelay::ZERO, SummaryFlags::DELAYED);
             if header.flags.retained {
                 let entry = decoded.get_entry(index);
                 let hash =

@@ -3,6 +3,7 @@
 mod archived_state;
 mod bucket;
 mod damage;
+mod delayed_events;
 mod faulty_proxy;
 mod formats;
 mod holds;

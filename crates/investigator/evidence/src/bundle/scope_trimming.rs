@@ -39,7 +39,7 @@ impl DecodedRobot {
             !is_beyond_brackets
                 || token.sequence == 0
                 || (loaded.decoded.get_header(row).flags.retained && !times[index].interval.is_after(window))
-                || scope.overlaps(&self.record, times[index].interval)
+                || scope.overlaps(&self.record, self.branches[position.branch].get_event_time(index).interval)
         })
     }
 

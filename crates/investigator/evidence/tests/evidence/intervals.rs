@@ -1,8 +1,9 @@
 //! Which entries date an event or a declared loss.
 
+use cbb_causality::RelationKind;
 use cbb_evidence::{DecodeOptions, Interval, Reason, RobotEvidence, assemble, decode_robot};
-use cbb_format::FindingKind;
 use cbb_format::system::SystemEvent;
+use cbb_format::{EntryDelay, FindingKind};
 
 use crate::evaluation::list_types;
 use crate::recorder::{create_header, evaluate_all, list_leaves, parse, query, select};
@@ -126,6 +127,26 @@ fn declared_loss_reaches_into_an_earlier_boot() {
     assert_eq!(list_spans(Robot::boot, 18), [(Reason::Overflow, 12)]);
     assert_eq!(list_spans(Robot::boot, 15), []);
     assert_eq!(list_spans(Robot::boot, 3), []);
+}
+
+/// Returns a robot that brakes at 13.9 s, and one that records an obstacle with `delay_ms` at 14.2 s.
+pub fn record_delayed_obstacle(delay_ms: u64) -> [Robot; 2] {
+    let obstacle = Input { delay: EntryDelay::from_nanoseconds(delay_ms * 1_000_000), ..Input::new("obstacle") };
+    [("cart", 13_900, Input::new("brake")), ("tug", 14_200, obstacle)].map(|(name, time, input)| {
+        let mut robot = Robot::start(name);
+        robot.anchor(at(9000));
+        robot.record(at(time), input);
+        robot.anchor(at(15_000));
+        robot
+    })
+}
+
+#[test]
+fn delayed_event_is_not_later_than_one_within_its_delay() {
+    for (delay_ms, expected_kind) in [(100, RelationKind::EarlierByTime), (400, RelationKind::Unknown)] {
+        let answer = evaluate_all(&record_delayed_obstacle(delay_ms), select(10_000, 14_500));
+        assert_eq!(answer.relate(answer.get_event(0).id(), answer.get_event(1).id()).kind, expected_kind);
+    }
 }
 
 #[test]

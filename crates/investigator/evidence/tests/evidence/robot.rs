@@ -5,8 +5,8 @@ use cbb_crypto::sha256;
 use cbb_evidence::{ChainRecord, EvidenceSegment, Placement, RobotRecord};
 use cbb_format::system::{Anchor, ChainHead, Genesis, SystemEvent};
 use cbb_format::{
-    Beacon, BoundingBox, ChainId, Citation, Compression, Entry, EntryFlags, FleetId, Hash, Header, Name, NodeId,
-    Payload, Pose, SaltSeed, SealBody, SegmentBuilder, SigningKey, StreamClass, TimeInterval, Token,
+    Beacon, BoundingBox, ChainId, Citation, Compression, Entry, EntryDelay, EntryFlags, FleetId, Hash, Header, Name,
+    NodeId, Payload, Pose, SaltSeed, SealBody, SegmentBuilder, SigningKey, StreamClass, TimeInterval, Token,
 };
 
 use crate::{MILLISECOND, START};
@@ -29,6 +29,7 @@ pub struct Input<'a> {
     pub subjects: &'a [&'a str],
     pub is_retained: bool,
     pub is_observed: bool,
+    pub delay: EntryDelay,
 }
 
 impl<'a> Input<'a> {
@@ -156,7 +157,12 @@ impl Robot {
             monotonic_time: self.get_monotonic_time(time) as u64,
             wall_time: time + self.wall_offset,
             hlc: input.citations.iter().map(|token| token.hlc + 1).fold(own_bound.max(self.header.hlc + 1), u64::max),
-            flags: EntryFlags { retained: input.is_retained, observed: input.is_observed, ..EntryFlags::default() },
+            flags: EntryFlags {
+                retained: input.is_retained,
+                observed: input.is_observed,
+                delay: input.delay,
+                urgent: false,
+            },
             pose,
             ..self.header
         };

@@ -281,8 +281,8 @@ pub(super) fn read_fields(reader: &mut Reader<'_>) -> Result<(Vec<u8>, Vec<u8>),
 #[cfg(test)]
 mod tests {
     use cbb_format::{
-        ChainId, Citation, Compression, Entry, EntryFlags, Hash, Header, KeyId, Name, Payload, Pose, Salt, SaltSeed,
-        SegmentBuilder, Signature, Token, TokenSignature,
+        ChainId, Citation, Compression, Entry, EntryDelay, EntryFlags, Hash, Header, KeyId, Name, Payload, Pose, Salt,
+        SaltSeed, SegmentBuilder, Signature, Token, TokenSignature,
     };
 
     use super::*;
@@ -301,7 +301,12 @@ mod tests {
                 wall_time: [i64::MIN, i64::MAX, 0][row as usize % 3],
                 hlc: !value,
                 durable_count: value * u64::from(is_set(1)),
-                flags: EntryFlags { urgent: is_set(2), retained: is_set(3), observed: is_set(4) },
+                flags: EntryFlags {
+                    urgent: is_set(2),
+                    retained: is_set(3),
+                    observed: is_set(4),
+                    delay: if is_set(5) { EntryDelay::MAX } else { EntryDelay::ZERO },
+                },
                 pose: is_set(5).then_some(Pose { x_mm: value as i32, y_mm: i32::MIN, heading: -1 }),
             };
             let citations = [None, Some(TokenSignature { key_id: KeyId([3; 8]), signature: Signature([4; 64]) })].map(

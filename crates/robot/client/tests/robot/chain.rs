@@ -167,6 +167,41 @@ async fn dates_an_event_back_or_declares_its_span() {
     );
 }
 
+#[tokio::test(start_paused = true)]
+async fn states_the_delay_of_an_event_that_cannot_be_dated_back() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let (robot, mut expected_delays) = (machine.start(), Vec::new());
+    // Each case has bounds on the event's age, and the expected delay, in milliseconds.
+    for (ages_ms, delay_ms) in [([0, 0], 0), ([100, 5], 0), ([41, 41], 42), ([140, 40], 140), ([300, 0], 300)] {
+        sleep(SECOND).await;
+        robot.record(&create_event(b"")).unwrap();
+        let [earliest, latest] = ages_ms.map(|age_ms| robot.get_monotonic_time() - age_ms * 1_000_000);
+        let receipt =
+            robot.record_received(&create_event(b""), Arrival { earliest, latest }, &mut Omissions::default());
+        expected_delays.extend((delay_ms > 0).then_some((receipt.unwrap().sequence, delay_ms * 1_000_000)));
+    }
+    assert_eq!(robot.get_status().overflow_entry_count, 0);
+    assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    let delays = entries.iter().map(|it| (it.header.sequence, it.header.flags.delay.to_nanoseconds()));
+    assert_eq!(Vec::from_iter(delays.filter(|&(_, delay_ns)| delay_ns > 0)), expected_delays);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the wait is not stated")]
+async fn known_issue_wait_within_one_sample_interval_is_stated() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let robot = machine.start();
+    sleep(SECOND).await;
+    let arrival = Arrival { earliest: robot.get_monotonic_time() - 100_000_000, latest: robot.get_monotonic_time() };
+    let receipt = robot.record_received(&create_event(b""), arrival, &mut Omissions::default()).unwrap();
+    assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+    let header = cluster.lock_store().verify_chain(machine.chain)[receipt.sequence as usize].header;
+    assert!(header.flags.delay.to_nanoseconds() > 0, "the wait is not stated");
+}
+
 /// Returns the type and the zone of each entry that `record` adds to a robot that has run for 20 s.
 async fn list_recorded_entries(record: impl AsyncFnOnce(&Robot)) -> Vec<String> {
     let cluster = FakeCluster::start().await;

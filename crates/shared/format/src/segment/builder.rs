@@ -147,7 +147,7 @@ impl SegmentBuilder {
                 output.put_name(name);
             }
         };
-        output.put_varint(flags);
+        output.put_varint(flags | u64::from(header.flags.delay.0) << row_flags::DELAY_SHIFT);
         write_name(entry.event_type, output);
         let elapsed = header.monotonic_time.wrapping_sub(previous.header.monotonic_time) as i64;
         output.put_zigzag(elapsed);

@@ -7,8 +7,8 @@ use crate::codec::Reader;
 use crate::limits::{MAX_CITATIONS, MAX_PAYLOAD_BYTES, MAX_SEGMENT_SUBJECTS, MAX_SUBJECTS};
 use crate::system::SystemEvent;
 use crate::{
-    ChainId, ChainRange, Citation, Entry, EntryFlags, FormatError, Hash, Header, Name, Payload, Pose, Salt, SaltSeed,
-    SequenceRange, Token, TokenSignature,
+    ChainId, ChainRange, Citation, Entry, EntryDelay, EntryFlags, FormatError, Hash, Header, Name, Payload, Pose, Salt,
+    SaltSeed, SequenceRange, Token, TokenSignature,
 };
 
 const FIELD: &str = "header section";
@@ -132,6 +132,7 @@ impl DecodedSegment {
                 urgent: is_set(row_flags::URGENT),
                 retained: is_set(row_flags::RETAINED),
                 observed: is_set(row_flags::OBSERVED),
+                delay: EntryDelay((flags >> row_flags::DELAY_SHIFT) as u8),
             };
             if is_set(row_flags::NEW_BOOT) {
                 header.boot = reader.read_count("boot", u32::MAX as usize)? as u32;

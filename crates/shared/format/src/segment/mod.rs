@@ -33,5 +33,7 @@ pub mod row_flags {
     pub const OBSERVED: u64 = 1 << 10;
     pub const SALTED: u64 = 1 << 11;
     pub const REDACTED: u64 = 1 << 12;
-    pub const ALL: u64 = (1 << 13) - 1;
+    /// The position of the 8 bits of an [`EntryDelay`](crate::EntryDelay).
+    pub const DELAY_SHIFT: u32 = 13;
+    pub const ALL: u64 = (1 << (DELAY_SHIFT + u8::BITS)) - 1;
 }

@@ -296,6 +296,8 @@ impl Suite {
         self.accept("moved-zones", "Zones that were named before and after a move", 0, export(&evaluate_moved_zones()));
         self.accept("recoveries", "Zones and poses from before an unclean restart", 0, export(&evaluate_recoveries()));
         self.accept("dating", "Paused clocks, offline successors and losses across a restart", 0, export_dating());
+        let delayed = export(&evaluate_all(&crate::intervals::record_delayed_obstacle(400), select(10_000, 14_000)));
+        self.accept("delayed-event", "An event of the window, whose entry is after it", 0, delayed);
         self.accept("slow-anchors", "Events between slow anchors, beyond which there are tighter ones", 0, file);
     }
 }
