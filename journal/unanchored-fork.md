@@ -12,6 +12,10 @@ an honest robot whose backlog is partly uploaded: boots and `hlc` ascend, and th
 hole. If its last wall clock reading is not between theirs, it sends the unanchored segments of the hole without seals. They are then a branch of their
 own, which only its predecessors and receipts date. No finding accuses the robot. A spool that conflicts with stored entries keeps its seals, and is a fork.
 
+**A regression of that fix,** found by an independent test of the fixes, by a model: without any seal, the fork stayed unreported after the original's backlog
+had filled the hole. The last seal that is on a system entry, such as a heartbeat or the shutdown, is now saved with that entry alone. If every seal is on an
+event, that would misdate it, so only a repeated salvage shows the fork.
+
 **Rejected.** Carrying no bound across any hole: an honest robot's offline boot needs them, and `latest` would no longer ascend along the chain.
 Omitting the comparison of wall clocks: every old copy of an honest spool that ends in an offline boot would then lose its seals, also when it is the
 last copy of destroyed entries.
@@ -22,5 +26,5 @@ more request.
 **What remains.** A wall clock that resumes from the image's time makes the spool equal to an honest old copy in every field, so no rule can tell them
 apart. A spool whose end is damaged is not checked either, because an honest wreck's spool then also ends before the cluster's entries.
 
-**Test.** `salvaged_unanchored_fork_in_a_hole_is_listed_at_its_true_time`, and
+**Test.** `salvaged_unanchored_fork_in_a_hole_is_listed_at_its_true_time`, `salvaged_unanchored_fork_is_reported_once_its_hole_is_filled` and
 `known_issue_wall_clock_that_resumes_from_an_image_hides_the_divergence`.

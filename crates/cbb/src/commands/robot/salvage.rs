@@ -7,7 +7,8 @@ use base64::prelude::BASE64_STANDARD;
 use cbb_api::Client;
 use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse, SpoolEnd};
 use cbb_client::{RobotDirectory, SalvagedSegment, SalvagedSpool};
-use cbb_format::{ChainId, KeyId, Segment, SequenceRange};
+use cbb_format::system::is_system_type;
+use cbb_format::{ChainId, DecodedSegment, KeyId, Segment, SequenceRange, slice_segment};
 use cbb_platform::Platform;
 
 use crate::commands::agent::classify_client_error;
@@ -96,6 +97,19 @@ fn remove_seals(segment: SalvagedSegment) -> SalvagedSegment {
     SalvagedSegment { bytes, ..segment }
 }
 
+/// Returns the last system entry of `segment` that has a seal, as a segment of its own.
+fn extract_sealed_system_entry(segment: &SalvagedSegment) -> Option<SalvagedSegment> {
+    let (parsed, mut decoded) = (Segment::parse(segment.bytes.clone()?).ok()?, DecodedSegment::default());
+    decoded.decode(&parsed).ok()?;
+    let sealed = parsed.seals.iter().map(|seal| seal.body.sequence).filter(|it| parsed.sequences.contains(*it));
+    let mut rows = sealed.map(|sequence| (sequence, (sequence - parsed.sequences.first) as usize));
+    let (sequence, row) = rows.rfind(|(_, row)| is_system_type(decoded.get_entry(*row).event_type))?;
+    let previous_hash = row.checked_sub(1).map_or(parsed.previous_hash, |row| decoded.get_hashes()[row]);
+    let sequences = SequenceRange::new(sequence, sequence);
+    let bytes = slice_segment(&parsed, sequences, previous_hash).ok()?;
+    Some(SalvagedSegment { chain: segment.chain, sequences, bytes: Some(bytes) })
+}
+
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let (platform, path) = (Platform::system(), &arguments.robot_directory);
     let spool = SalvagedSpool::open(&platform, path).map_err(classify_client_error)?;
@@ -138,17 +152,31 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     if let Some((first, end)) = divergence {
         // The earlier segments can have shown a fork, whose branches the nodes keep apart.
         let keeps_seals = uploader.fetch_diverged_sequence(end).await?.is_none();
+        let mut proof = None;
         for segment in spool.iter_sealed_segments().filter(is_diverged) {
-            uploader.add_segment(if keeps_seals { segment? } else { remove_seals(segment?) }).await?;
+            let mut segment = segment?;
+            if !keeps_seals {
+                proof = extract_sealed_system_entry(&segment).or(proof);
+                segment = remove_seals(segment);
+            }
+            uploader.add_segment(segment).await?;
             progress.set_position(uploader.saved_count);
         }
         uploader.send_batch().await?;
         if keeps_seals {
             sealed_count = uploader.saved_count;
         } else {
+            // This seal proves the fork once the hole is filled, and its false bounds concern no event.
+            let saved_count = uploader.saved_count;
+            if let Some(proof) = proof {
+                uploader.add_segment(proof).await?;
+                uploader.send_batch().await?;
+            }
+            uploader.saved_count = saved_count;
             eprintln!(
                 "warning: sequences={} are saved without their seals: the cluster has later entries that their wall clock \
-                 does not fit, so the robot may have booted from an old image; keep the spool",
+                 does not fit, so the robot may have booted from an old image; keep the spool, and repeat this \
+                 command if the missing entries arrive",
                 SequenceRange::new(first, end.sequence)
             );
         }

@@ -94,6 +94,15 @@ async fn record_unanchored_event(cluster: &TestCluster, directory: &str, event_t
 
 #[tokio::test]
 async fn salvaged_unanchored_fork_in_a_hole_is_listed_at_its_true_time() {
+    check_salvage_into_hole(false).await;
+}
+
+#[tokio::test]
+async fn salvaged_unanchored_fork_is_reported_once_its_hole_is_filled() {
+    check_salvage_into_hole(true).await;
+}
+
+async fn check_salvage_into_hole(fills_hole: bool) {
     let cluster = start_with_robots("", &["cart"]).await;
     let copy_cart = |name| crate::robot_faults::copy_directory(&cluster.get_path("cart"), &cluster.get_path(name));
     record_with(&cluster, "cart", "", &[]).await;
@@ -120,8 +129,16 @@ async fn salvaged_unanchored_fork_in_a_hole_is_listed_at_its_true_time() {
 
     wait_until("the receipt of the live segment has passed", async || (Timestamp::now() > later).then_some(())).await;
     let brake = record_unanchored_event(&cluster, "image", "brake").await;
-    assert!(is_salvaged_as_unsealed("image", &brake).await);
+    for _ in 0..2 {
+        assert!(is_salvaged_as_unsealed("image", &brake).await);
+    }
     assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+    if fills_hole {
+        assert!(is_salvaged_as_unsealed("cart", &brake).await);
+        let probe = async || (list_finding_kinds(&cluster).await == ["fork"]).then_some(());
+        wait_until("the fork is reported", probe).await;
+        return;
+    }
 
     record_with(&cluster, "conflicting-image", "--offline", &vec![json!({"type": "tick"}); 1000]).await;
     let impact = record_unanchored_event(&cluster, "conflicting-image", "impact").await;

@@ -42,7 +42,10 @@ async fn find_hole(store: &Store, stream: StreamKey, sequence: u64) -> Result<Op
     if ranges.all(|range| range.last < sequence) {
         return Ok(Some(Hole::default()));
     }
-    let before = store.find_last_block(&stream, SequenceRange::new(0, sequence), |_| true).await?;
+    // An earlier salvage of the same spool has left a single sealed entry inside the hole.
+    let earlier = status.ranges.iter().map(|it| it.sequences).rfind(|it| it.last < sequence && it.get_count() > 1);
+    let before =
+        store.find_last_block(&stream, SequenceRange::new(0, earlier.map_or(0, |it| it.last)), |_| true).await?;
     let after =
         store.find_first_block(&stream, SequenceRange::new(sequence, SequenceRange::ALL.last), |_| true).await?;
     Ok(Some([
