@@ -17,9 +17,11 @@ The agent sets the socket's access time, so the next one knows that it is older 
 
 ## Cost
 
-A line that waits in a socket which no agent has had is still dated from the agent's start. Assuming any age would make
-every such start incomplete.
+A line in a socket which no agent has had dates from the creation of the agent's process, so a slow start or a wrapper is
+declared. An older line is misdated, and no fix is possible: a stream socket has no time of its creation or of a write. The
+start of the peer's process would bound it, but that of a supervisor would make every downtime incomplete.
 
 ## Test
 
-`names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_restart`.
+`names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_restart` and `…_for_a_slow_start`.
+`known-issues/cases/line_older_than_the_agents_process.py` is expected to fail.

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use rustix::fs::{FsWord, OFlags, fcntl_getfl, fstatfs};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 
-use crate::pipe_holders::find_oldest_holder_age;
+use crate::pipe_holders::{find_oldest_holder_age, read_process_age};
 
 /// The file system of anonymous pipes.
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
@@ -26,7 +26,9 @@ pub(crate) fn find_input_age(file: &File) -> io::Result<Duration> {
     let (empty_time, mark_result) = if metadata.file_type().is_socket() {
         // A new socket can have the times of a closed one, but has a new inode number. So the mark is that number.
         let (mark, now) = (SystemTime::UNIX_EPOCH + Duration::from_nanos(metadata.ino()), SystemTime::now());
-        let empty_time = if metadata.modified()? == mark { metadata.accessed()? } else { now };
+        // A parent creates the socket for this process, which can take long to load or be a wrapper at first.
+        let start_time = read_process_age("/proc/self".as_ref()).and_then(|age| now.checked_sub(age)).unwrap_or(now);
+        let empty_time = if metadata.modified()? == mark { metadata.accessed()? } else { start_time };
         (empty_time, file.set_times(FileTimes::new().set_accessed(now).set_modified(mark)))
     } else if !metadata.file_type().is_fifo() {
         return Ok(Duration::ZERO);

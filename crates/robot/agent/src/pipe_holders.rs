@@ -13,7 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 /// Returns an upper bound on the age of the process of `process_directory`.
-fn read_process_age(process_directory: &Path) -> Option<Duration> {
+pub(crate) fn read_process_age(process_directory: &Path) -> Option<Duration> {
     let status = fs::read(process_directory.join("stat")).ok()?;
     let start_ticks: u64 = String::from_utf8_lossy(&status).rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()?;
     let start_time = Duration::from_millis(start_ticks.checked_mul(CLOCK_TICK.as_millis() as u64)?);

@@ -245,16 +245,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "dated late")]
-    fn known_issue_line_in_a_new_socket_dates_from_the_start_of_the_agent() {
-        let (reader, mut writer) = std::os::unix::net::UnixStream::pair().unwrap();
-        io::Write::write_all(&mut writer, b"\n").unwrap();
-        let write_time = SystemClock.get_monotonic_time();
-        std::thread::sleep(2 * cbb_client::MAX_EVENT_DELAY);
-        assert!(add_stream(&OwnedFd::from(reader).into()).find_loss_start().unwrap() <= write_time, "dated late");
-    }
-
-    #[test]
     fn dates_the_lines_of_a_read_only_named_pipe_from_before_the_first_write() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("events");

@@ -141,6 +141,24 @@ async fn names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_restart() {
 }
 
 #[tokio::test]
+async fn names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_slow_start() {
+    let cluster = start_cluster_with_cart().await;
+    let (reader, mut writer) = UnixStream::pair().unwrap();
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", r#"until [ -e "$1.start" ]; do sleep 0.1; done; exec "$0" agent --stdio --robot-dir "$1""#]);
+    command.arg(env!("CARGO_BIN_EXE_cbb")).arg(cluster.get_path("cart")).kill_on_drop(true);
+    command.stdin(std::os::fd::OwnedFd::from(reader)).stdout(std::process::Stdio::null());
+    let mut wrapper = command.spawn().unwrap();
+    writer.write_all(b"{\"type\": \"stop\"}\n").unwrap();
+    let time = Timestamp::now();
+    writer.shutdown(std::net::Shutdown::Write).unwrap();
+    tokio::time::sleep(4 * MAX_EVENT_DELAY).await;
+    std::fs::write(cluster.get_path("cart.start"), "").unwrap();
+    assert!(wrapper.wait().await.unwrap().success());
+    assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
+}
+
+#[tokio::test]
 async fn clears_the_zone_only_if_the_lost_part_of_an_event_can_name_one() {
     let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
     let agent = start_socket_agent(&cluster).await;
