@@ -19,8 +19,8 @@ before the previous message.
 
 ## What remains
 
-If no probe reaches the broker while its queue is full, only the topic's next `headerId` reveals the loss. The same limit
-applies to QoS 1. Declaring every 1,000 messages between two probes would close the gap, but would leave a healthy site with
+If no probe reaches the broker while its queue is full, only the topic's next `headerId` reveals the loss. Until then the bridge has
+received exactly what it would have if those messages had never been published. The same limit applies to QoS 1. Declaring every 1,000 messages between two probes would close the gap, but would leave a healthy site with
 10,000 messages a second incomplete all the time. With `max_queued_messages 0`, none of six such bursts lost a message.
 
 ## Test

@@ -168,3 +168,26 @@ def test_stalled_agent_does_not_block_or_lose_events(fleet: Fleet) -> None:
     stop_process(agent)
     assert receipts[-1] is None
     assert [int(row["payload"]) for row in fleet.list_events()] == list(range(5000))
+
+
+FORKING_PROGRAM = """
+import os, sys, cbb
+recorder = getattr(cbb.Recorder, sys.argv[1])(sys.argv[2])
+if os.fork() == 0:
+    try:
+        recorder.record("child")
+    except cbb.CbbError as error:
+        del recorder
+        os._exit("fork" not in str(error))
+    os._exit(1)
+assert os.wait()[1] == 0
+recorder.record("parent")
+assert recorder.close()
+"""
+
+
+@pytest.mark.parametrize("method", ["open", "connect"])
+def test_recorder_refuses_the_child_of_a_fork(fleet: Fleet, method: str) -> None:
+    path = fleet.enroll_robot("cart") if method == "open" else fleet.start_agent("cart")[1]
+    run_command(sys.executable, "-c", FORKING_PROGRAM, method, path)
+    assert [event["type"] for event in wait_until("it is saved", fleet.list_events)] == ["parent"]

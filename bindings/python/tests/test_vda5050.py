@@ -163,6 +163,19 @@ def start_bridge(fleet: Fleet, port: int) -> subprocess.Popen[bytes]:
     return bridge
 
 
+def test_bridge_is_incomplete_from_its_enrolment_to_its_first_start(fleet: Fleet) -> None:
+    port, directory = find_free_port(), fleet.enroll_robot("bridge")
+    instant = datetime.now(UTC)
+    start_broker(fleet, port)
+    options = [f"--robot-dir={directory}", "--host=127.0.0.1", f"--port={port}"]
+    fleet.start_process("cbb", "bridge", "vda5050", *options)
+    wait_for_events(fleet, "vda5050.broker", 1)
+    wait_until_covered(fleet, port)
+    stop_process(fleet.processes[-1])
+    result = cbb.Client().run_query(cbb.Selection("plant", instant, instant, robots=fleet.robots))
+    assert "unclean_restart" in {span["reason"] for span in result.incomplete}
+
+
 def test_oversized_retained_message_ends_no_session(fleet: Fleet) -> None:
     port, topic = find_free_port(), "uagv/v2/hall/acme/7/state"
     start_broker(fleet, port)

@@ -83,7 +83,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     };
     let stop = listen_for_termination()?;
     // The recorder has its own runtime, which can be started and stopped only where blocking is allowed.
-    let recorder = tokio::task::block_in_place(|| Recorder::open(&arguments.robot_directory, None, false));
+    let recorder = tokio::task::block_in_place(|| Recorder::open_for_bridge(&arguments.robot_directory));
     let recorder = recorder.map_err(|error| match error {
         AgentError::Client(error) => classify_client_error(error),
         error => error.into(),

@@ -33,6 +33,9 @@ pub enum AgentError {
         /// The size of the buffer.
         limit_bytes: usize,
     },
+    /// The child of a `fork` has neither the recorder's threads nor a connection of its own.
+    #[error("the recorder belongs to process_id={0}; after a fork, connect to an agent in the child")]
+    ForkedProcess(u32),
     /// The operation did not finish in time.
     #[error("the recorder did not answer within timeout={0:?}")]
     Timeout(Duration),

@@ -50,6 +50,21 @@ impl OfflineRobot {
         path: &Path,
         override_options: impl FnOnce(&mut RobotOptions),
     ) -> Result<Self, ClientError> {
+        Self::start_boot(platform, path, override_options, false)
+    }
+
+    /// Like [`OfflineRobot::open`], for a recorder of a remote source, which continues after a shutdown or an
+    /// enrolment. The span since then is therefore an unclean restart.
+    pub fn open_for_remote_source(platform: Platform, path: &Path) -> Result<Self, ClientError> {
+        Self::start_boot(platform, path, |_| {}, true)
+    }
+
+    fn start_boot(
+        platform: Platform,
+        path: &Path,
+        override_options: impl FnOnce(&mut RobotOptions),
+        has_remote_source: bool,
+    ) -> Result<Self, ClientError> {
         let directory = RobotDirectory::new(&platform, path);
         let mut config = directory.read_config()?;
         override_options(&mut config.options);
@@ -61,7 +76,8 @@ impl OfflineRobot {
         contents.repair(&spool)?;
 
         let limit_bytes = config.options.spool_limit_bytes;
-        let state = contents.chain_state.take();
+        let mut state = contents.chain_state.take();
+        state.iter_mut().for_each(|state| state.has_unwritten_boot |= has_remote_source && state.is_shut_down);
         let signing_key = match &state {
             // A restored or cloned image would otherwise extend a forked chain for ever.
             Some(state) if spool.is_forked(state.last_seal.chain) => None,

@@ -15,6 +15,8 @@ use super::{EventSink, MqttMessage};
 const STATE_TIMEOUT: Duration = Duration::from_secs(35);
 /// A vehicle that shuts down can still send a state for this long after its `OFFLINE`.
 const SHUTDOWN_DURATION: Duration = Duration::from_secs(1);
+/// The topics whose delays are detected: those of the vehicle, and those of its master control.
+pub(super) const TIMED_TOPICS: [[&str; 2]; 2] = [["state", "visualization"], ["order", "instantActions"]];
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct LastHeader<Time> {
@@ -125,7 +127,18 @@ impl Continuity {
     /// Declares the span of a message that took longer to arrive than earlier ones of the topic `name`. A step of the
     /// vehicle's clock looks the same, so the message is not dated back.
     pub fn check_timestamp(&mut self, name: &str, timestamp: Timestamp, arrival: Instant, sink: &mut dyn EventSink) {
+        // The first message of a topic is compared with its sender's other topic.
+        if !self.clocks.contains_key(name)
+            && let Some(topics) = TIMED_TOPICS.iter().find(|topics| topics.contains(&name))
+            && let Some(other_clock) = topics.iter().find_map(|topic| self.clocks.get(*topic))
+            && let Some(expected_arrival) = other_clock.detect_delay_of_other_topic(timestamp, arrival)
+        {
+            sink.report_loss(0, expected_arrival);
+        }
         let clock = self.clocks.entry(name.into()).or_insert_with(|| TopicClock::new(timestamp, arrival));
+        if let Some(expected_arrival) = clock.detect_initial_delay(timestamp, arrival) {
+            sink.report_loss(0, expected_arrival);
+        }
         // A master control repeats an unconfirmed command unchanged.
         let is_repeated =
             self.headers.get(name).is_some_and(|header| header.is_repeated) && clock.timestamp == timestamp;
@@ -159,6 +172,7 @@ impl Continuity {
     }
 
     /// Compares the `headerId` of a message of the topic `name` with the previous one.
+    /// Returns whether messages are missing between them.
     pub fn check_header_id(
         &mut self,
         name: &str,
@@ -166,22 +180,25 @@ impl Continuity {
         sent_after: Instant,
         template: &Event<'_>,
         sink: &mut dyn EventSink,
-    ) {
+    ) -> bool {
         let Some(header_id) = header_id else {
             // The message arrived, so its number is not missing.
             self.headers.get_mut(name).into_iter().for_each(|it| it.header_id = it.header_id.wrapping_add(1));
-            return;
+            return false;
         };
         let is_repeated = self.headers.get(name).is_some_and(|previous| previous.header_id == header_id);
         let Some(previous) =
             self.headers.insert(name.into(), LastHeader { header_id, sent_after, is_restored: false, is_repeated })
         else {
-            return;
+            return false;
         };
         let previous_id = previous.header_id;
         let (event_type, details) = match header_id.checked_sub(previous_id) {
-            Some(0 | 1) => return,
-            Some(_) if previous.is_restored => return sink.report_loss(0, previous.sent_after),
+            Some(0 | 1) => return false,
+            Some(_) if previous.is_restored => {
+                sink.report_loss(0, previous.sent_after);
+                return true;
+            }
             Some(distance) => {
                 let (first_id, last_id, count) = (previous_id + 1, header_id - 1, distance - 1);
                 sink.report_loss(count.into(), previous.sent_after);
@@ -190,7 +207,7 @@ impl Continuity {
                     json!({"topic": name, "firstHeaderId": first_id, "lastHeaderId": last_id, "count": count}),
                 )
             }
-            None if previous_id == u32::MAX && header_id == 0 => return,
+            None if previous_id == u32::MAX && header_id == 0 => return false,
             None => {
                 // A sender starts at 0 or 1.
                 if header_id > 1 {
@@ -202,5 +219,6 @@ impl Continuity {
             }
         };
         sink.record_event(&Event { event_type, payload: details.to_string().as_bytes(), ..*template });
+        header_id > 1
     }
 }

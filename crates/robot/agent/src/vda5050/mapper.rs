@@ -9,7 +9,7 @@ use cbb_format::{Citation, Name, Pose, Token};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::continuity::Continuity;
+use super::continuity::{Continuity, TIMED_TOPICS};
 use super::document::{parse_document, read_integer};
 
 const MAX_VEHICLE_COUNT: usize = 16_384;
@@ -115,6 +115,11 @@ impl Vehicle {
         self.reported_order.as_ref()?.1
     }
 
+    /// A missed message can have replaced any order that the vehicle has not reported yet.
+    fn mark_orders_ambiguous(&mut self) {
+        self.orders.iter_mut().for_each(|(_, token)| *token = None);
+    }
+
     fn add_order(&mut self, key: OrderKey, token: Option<Token>) {
         if self.orders.len() == MAX_ORDERS_PER_VEHICLE {
             // Copies leave together, or the last copy would look unambiguous.
@@ -181,6 +186,12 @@ impl MessageMapper {
     /// Notes that the bridge misses all messages until its next subscription.
     pub(super) fn end_subscription(&mut self) {
         self.vehicles.values_mut().for_each(|vehicle| vehicle.continuity.end_subscription());
+        self.handle_missed_messages();
+    }
+
+    /// Notes that the bridge can have missed a message of any topic.
+    pub(super) fn handle_missed_messages(&mut self) {
+        self.vehicles.values_mut().for_each(Vehicle::mark_orders_ambiguous);
     }
 
     /// Whether a state has arrived. Until then, nothing shows that the broker lets the bridge read any.
@@ -260,10 +271,13 @@ impl MessageMapper {
         // The broker sends `connection` as a last will, with an outdated `headerId`.
         if name != "connection" {
             let header_id = read_integer(&document["headerId"]);
-            vehicle.continuity.check_header_id(name, header_id, message.sent_after, event, sink);
+            let has_loss = vehicle.continuity.check_header_id(name, header_id, message.sent_after, event, sink);
+            if has_loss && name == "order" {
+                vehicle.mark_orders_ambiguous();
+            }
         }
         let event = Event { event_type: &format!("vda5050.{name}"), pose: read_pose(&document), ..*event };
-        if matches!(name, "state" | "visualization" | "order" | "instantActions")
+        if TIMED_TOPICS.as_flattened().contains(&name)
             && let Some(timestamp) = document["timestamp"].as_str().and_then(|text| text.parse().ok())
         {
             vehicle.continuity.check_timestamp(name, timestamp, message.received_at, sink);

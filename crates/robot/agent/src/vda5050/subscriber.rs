@@ -145,6 +145,7 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
                 if let Some(start_time) = sink.probe.handle_response(response.pkid) {
                     tracing::warn!("the broker has dropped packets; raise its limit of queued messages");
                     sink.report_loss(0, start_time);
+                    state.mapper.handle_missed_messages();
                 }
                 state.save_periodically();
                 match state.mapper.find_silent_vehicle(Instant::now()) {

@@ -356,9 +356,40 @@ fn repeated_order_is_no_delay() {
 }
 
 #[test]
-#[should_panic(expected = "the delay is covered")]
-fn known_issue_first_message_of_a_topic_is_checked_for_a_delay() {
-    let create = |name, second| (name, json!({"timestamp": format!("2027-01-08T14:02:{second}.1Z")}));
-    let lines = list_lines(&[create("order", 20), create("instantActions", 15)]);
-    assert!(lines.iter().any(|line| line.starts_with("loss")), "the delay is covered");
+fn checks_the_first_message_of_a_topic_against_its_senders_other_messages() {
+    // The messages arrive at the seconds 10 and 11.
+    for (messages, expected) in [
+        ([("order", "02:20.1"), ("instantActions", "02:15.2")], &["loss count=0 since=5"][..]),
+        ([("visualization", "02:20.1"), ("state", "02:20.2")], &["loss count=0 since=10"]),
+        ([("state", "02:15.2"), ("state", "02:20.1")], &["loss count=0 since=6"]),
+        ([("order", "02:20.1"), ("instantActions", "02:20.9")], &[]),
+        ([("order", "02:20.1"), ("instantActions", "02:20.1")], &[]),
+        ([("order", "02:20.1"), ("instantActions", "01:20.1")], &[]),
+        ([("order", "02:20.1"), ("state", "02:15.1")], &[]),
+        ([("state", "02:20.0"), ("state", "02:22.0")], &[]),
+        ([("state", "00:20.1"), ("state", "02:20.1")], &[]),
+    ] {
+        let mut fixture = Fixture { elapsed_seconds: 10, ..Fixture::new(&[]) };
+        for (name, time) in messages {
+            let message = json!({"timestamp": format!("2027-01-08T14:{time}Z")});
+            fixture.send_message(&format!("uagv/v2/acme/7/{name}"), &message.to_string(), false);
+        }
+        fixture.output.lines.retain(|line| line.starts_with("loss"));
+        assert_eq!(fixture.output.lines, expected, "{messages:?}");
+    }
+}
+
+#[test]
+fn cites_no_unreported_order_that_a_missed_message_can_have_replaced() {
+    let skip_order = |fixture: &mut Fixture| {
+        fixture.send_message("uagv/v2/acme/7/order", &json!({"headerId": 2, "orderId": "b"}).to_string(), false)
+    };
+    for miss_message in [skip_order, |fixture: &mut Fixture| fixture.mapper.end_subscription()] {
+        for (message_count, expected) in [(1, "state"), (2, "state cites=0")] {
+            let mut fixture = Fixture::new(&[create_order(0), create_state(0)][..message_count]);
+            miss_message(&mut fixture);
+            fixture.send_message("uagv/v2/acme/7/state", &create_state(1).1.to_string(), false);
+            assert_eq!(fixture.output.lines.last().unwrap(), expected);
+        }
+    }
 }
