@@ -5,6 +5,7 @@ import json
 import math
 import os
 import re
+import shutil
 import signal
 import sys
 import time
@@ -32,7 +33,7 @@ from std_msgs.msg import String
 
 import cbb
 from cbb.ros2 import RecordingPublisher, TokenSubscription, TopicRecorder
-from cbb.ros2.continuity import ContinuityChecker
+from cbb.ros2.continuity import DISCOVERY_SECONDS, ContinuityChecker
 from cbb.ros2.publishers import list_publishers
 from cbb.ros2.retained_entries import RETRY_INTERVAL_SECONDS
 from cbb.ros2.topic_reader import SUBSCRIPTION_DEPTH, TopicReader
@@ -43,7 +44,8 @@ BEST_EFFORT = QoSProfile(depth=10, reliability=ReliabilityPolicy.BEST_EFFORT)
 
 
 @pytest.fixture(autouse=True)
-def restrict_discovery(monkeypatch: pytest.MonkeyPatch) -> None:
+def restrict_discovery(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    monkeypatch.setenv("ROS_HOME", str(tmp_path))
     monkeypatch.setenv("ROS_AUTOMATIC_DISCOVERY_RANGE", "LOCALHOST")
     monkeypatch.setenv("ROS_DOMAIN_ID", str(1 + os.getpid() % 100))
     monkeypatch.setenv("AMENT_PREFIX_PATH", sys.prefix)
@@ -536,6 +538,7 @@ def test_latched_message_is_repeated_only_in_an_incomplete_span(fleet: Fleet, no
     recorder = start_recorder(fleet, "/repeated")
     assert is_event_covered(0)
     stop_process(recorder)
+    shutil.rmtree(Path(os.environ["ROS_HOME"], "cbb"), ignore_errors=True)
     # The pause separates the repetition from the span of the restart.
     with pause_process(publisher):
         instant = datetime.now(UTC)
@@ -761,6 +764,54 @@ def test_late_first_message_of_a_reliable_publisher_declares_a_short_span(
     assert [call.args[1] for call in report_loss.call_args_list] == [-3, expected]
 
 
+def test_stall_includes_the_discovery_that_it_interrupted(node: Any) -> None:
+    recorder = mock.Mock()
+    TopicRecorder(node, recorder, ["/stall"])
+    with mock.patch("time.monotonic", return_value=time.monotonic() + 10):
+        next(node.timers).callback()
+    assert recorder.report_dropped_events.call_args.args[1] >= 10 + DISCOVERY_SECONDS
+
+
+def remove_status_timeout(recorder: cbb.Recorder) -> Any:
+    """Return a proxy whose `get_status` outlasts any load."""
+    return mock.Mock(wraps=recorder, get_status=lambda _timeout: recorder.get_status())
+
+
+@pytest.mark.parametrize("is_spool_wiped", [False, True], ids=["crash", "new_chain"])
+def test_recording_publisher_repeats_its_schema(
+    fleet: Fleet, node: Any, is_spool_wiped: bool
+) -> None:
+    def count_schemas() -> int:
+        return sum(it["type"] == "cbb.schema:/say" for it in fleet.list_events(include_system=True))
+
+    agent, socket_path = fleet.start_agent("cart")
+    with cbb.Recorder.connect(socket_path) as recorder:
+        RecordingPublisher(node, remove_status_timeout(recorder), String, "/say", 10)
+        wait_until("the schema is saved", count_schemas)
+        for timer in node.timers:
+            timer.callback()
+        agent.kill()
+        agent.wait()
+        if is_spool_wiped:
+            shutil.rmtree(socket_path.parent / "spool")
+        assert isinstance(agent.args, tuple)
+        fleet.start_process(*agent.args)
+        spin_until(node, "the schema is repeated", lambda: count_schemas() == 2)
+
+
+@pytest.mark.xfail(reason="every publisher's end looks the same", raises=AssertionError)
+def test_known_issue_last_message_of_an_ended_publisher_is_lost(fleet: Fleet, node: Any) -> None:
+    start_recorder(fleet, "/last")
+    publisher = node.create_publisher(String, "/last", LATCHED)
+    publisher.publish(String(data="hall"))
+    wait_for_texts_in_force(fleet, node, ["hall"])
+    instant = datetime.now(UTC)
+    publisher.publish(String(data="x" * 4_000_000))
+    node.destroy_publisher(publisher)
+    texts = list_texts_in_force(fleet, node)
+    assert texts != ["hall"] or query_instant(fleet, node, instant).incomplete
+
+
 @pytest.mark.xfail(reason="a reliable subscription must acknowledge", raises=RuntimeError)
 def test_known_issue_paused_recorder_blocks_keep_all_publisher(fleet: Fleet, node: Any) -> None:
     publisher = node.create_publisher(String, "/all", QoSProfile(history=HistoryPolicy.KEEP_ALL))
@@ -788,17 +839,41 @@ def test_known_issue_rare_best_effort_message_uncovers_earlier_time(
     assert not query_instant(fleet, node, instant).incomplete
 
 
-@pytest.mark.xfail(reason="the node keeps no state", raises=AssertionError, strict=True)
-def test_known_issue_restarted_node_repeats_a_latched_message(fleet: Fleet, node: Any) -> None:
+def test_restarted_node_records_only_a_new_latched_message(fleet: Fleet, node: Any) -> None:
+    def run_node(expected_count: int) -> None:
+        topic_recorder = TopicRecorder(node, remove_status_timeout(recorder), ["/stop"])
+        topic_recorder.open_inputs()
+        topic_recorder.check_recorder()
+
+        def is_in_force() -> bool:
+            topic_recorder.check_recorder()
+            is_saved = len(list_texts(fleet.list_events())) >= expected_count
+            return is_saved and list_unconfirmed_topics(fleet, node) == []
+
+        spin_until(node, "it is in force", is_in_force)
+        topic_recorder.check_recorder()
+        recorder.flush()
+        topic_recorder.close()
+        recorder.close_input()
+        assert list_texts(fleet.list_events()) == ["pressed"] * expected_count
+
     publisher = node.create_publisher(String, "/stop", LATCHED)
-    publisher.publish(String(data="pressed"))
     with cbb.Recorder.connect(fleet.start_agent("cart")[1]) as recorder:
-        for _ in range(2):
-            proxy = mock.Mock(wraps=recorder)
-            topic_recorder = TopicRecorder(node, proxy, ["/stop"])
-            topic_recorder.open_inputs()
-            spin_until(node, "it is recorded", lambda proxy=proxy: proxy.record.call_count)
-            topic_recorder.close()
-            recorder.close_input()
-    query_instant(fleet, node, datetime.now(UTC))
+        for message_count in [1, 2]:
+            publisher.publish(String(data="pressed"))
+            run_node(message_count)
+            run_node(message_count)
+
+
+@pytest.mark.xfail(
+    reason="only a clean stop leaves a checkpoint", raises=AssertionError, strict=True
+)
+def test_known_issue_crashed_node_repeats_a_latched_message(fleet: Fleet, node: Any) -> None:
+    node.create_publisher(String, "/crash", LATCHED).publish(String(data="pressed"))
+    recorder = start_recorder(fleet, "/crash")
+    wait_for_text(fleet, "pressed")
+    recorder.kill()
+    wait_until("it is declared", lambda: list_unconfirmed_topics(fleet, node) is None)
+    fleet.start_process(*recorder.args)
+    wait_until("it is in force", lambda: list_unconfirmed_topics(fleet, node) == [])
     assert list_texts(fleet.list_events()) == ["pressed"]

@@ -1,7 +1,6 @@
 """Records chosen ROS 2 topics with their schemas: the `cbb-ros2-record` command."""
 
 import argparse
-import contextlib
 import heapq
 import os
 import signal
@@ -29,7 +28,6 @@ MAX_DISCOVERY_INTERVAL_SECONDS = 2.0
 # If the node crashes or hangs, the robot is incomplete from its last request.
 STATUS_INTERVAL_SECONDS = 0.5
 INPUT_TIMEOUT_SECONDS = STATUS_INTERVAL_SECONDS + MAX_DISCOVERY_INTERVAL_SECONDS
-STATUS_TIMEOUT_SECONDS = 0.05
 
 
 class TopicRecorder:
@@ -76,6 +74,7 @@ class TopicRecorder:
         if not is_discovery_complete and not all(map(self._node.count_publishers, self.topics)):
             self._report_loss(self.topics, self._start_time)
         self._readers.clear()
+        self._retained_entries.write_checkpoint()
 
     def check_recorder(self) -> None:
         """Find the schemas and latched messages that must be recorded again, or confirmed.
@@ -83,10 +82,7 @@ class TopicRecorder:
         Call it periodically from the node's executor.
         """
         self._record_messages()
-        self._retained_entries.find_refused_entries()
-        # A later call finds the restart of an agent that does not answer now.
-        with contextlib.suppress(CbbError):
-            self._retained_entries.update_status(self._recorder.get_status(STATUS_TIMEOUT_SECONDS))
+        self._retained_entries.poll_status()
 
     def _record_messages(self) -> None:
         """Record the queued messages of all topics by time, since none is dated before the last."""
@@ -104,7 +100,8 @@ class TopicRecorder:
             self._log_error(
                 f"the node did not run for {self._discovery_time - previous_time:.1f} s"
             )
-            self._report_loss(self.topics, previous_time)
+            # A publisher can have started before the stall, and not have been listed yet.
+            self._report_loss(self.topics, previous_time - DISCOVERY_SECONDS)
         for topic in self.topics:
             if not self._update_reader(topic):
                 self._report_loss([topic], previous_time - DISCOVERY_SECONDS)

@@ -12,9 +12,12 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from cbb import CbbError, Receipt, Recorder
+from cbb.ros2.latched_checkpoint import take_message_id, write_message_id
 from cbb.ros2.schemas import read_definition
 
 RETRY_INTERVAL_SECONDS = 2.0
+STATUS_TIMEOUT_SECONDS = 0.05
+SCHEMA_PREFIX = "cbb.schema:"
 
 EntryRecorder = Callable[[float | None], Receipt | None]
 """Records one entry. It takes the age of a repetition in seconds, or None the first time."""
@@ -27,6 +30,8 @@ class _Entry:
     """None if the entry stands for no event of the present chain."""
     is_current: bool
     """It is the whole message, and no later one of its topic can have been lost."""
+    message_id: str | None
+    """Identifies the publication across runs of the node."""
     attempt_time: float = 0.0
     is_refused: bool = False
     max_sequence: int | None = None
@@ -52,10 +57,31 @@ class RetainedEntries:
         record: EntryRecorder,
         publication_time: float | None = None,
         is_current: bool = False,
+        message_id: str | None = None,
     ) -> Receipt | None:
-        """Call `record` now, and again if its entry is refused before another replaces it."""
-        entry = self._entries[event_type, source] = _Entry(record, publication_time, is_current)
+        """Call `record` now, and again if its entry is refused before another replaces it.
+
+        If the previous run has recorded `message_id`, its entry is confirmed instead.
+        """
+        is_first = (event_type, source) not in self._entries
+        entry = _Entry(record, publication_time, is_current, message_id)
+        self._entries[event_type, source] = entry
+        if (
+            is_first
+            and message_id
+            and self._status
+            and take_message_id(self._status["chain"], event_type, source) == message_id
+        ):
+            entry.is_durable = entry.needs_confirmation = True
+            return None
         return self._attempt_recording(event_type, entry, None)
+
+    def write_checkpoint(self) -> None:
+        """Store the `message_id` of each durable entry for the next run."""
+        self.poll_status()
+        for (event_type, source), entry in self._entries.items():
+            if self._status and entry.message_id and entry.is_durable and not entry.is_refused:
+                write_message_id(self._status["chain"], event_type, source, entry.message_id)
 
     def record_schema(self, topic: str, type_name: str) -> None:
         """Record the definition of `type_name` as the schema of the event type `topic`."""
@@ -67,7 +93,7 @@ class RetainedEntries:
             encoding="ros2msg",
             data=read_definition(type_name).encode(),
         )
-        self.record_entry(f"cbb.schema:{topic}", None, lambda _: record())
+        self.record_entry(SCHEMA_PREFIX + topic, None, lambda _: record())
 
     def mark_outdated(self, topic: str) -> None:
         """Confirm none of the present entries of `topic`, whose successors may be lost."""
@@ -80,6 +106,13 @@ class RetainedEntries:
         with contextlib.suppress(CbbError):
             for (event_type, source), entry in self._entries.items():
                 entry.is_refused |= self._recorder.is_retained_event_lost(event_type, source)
+
+    def poll_status(self) -> None:
+        """Find the entries that the recorder has refused or lost."""
+        self.find_refused_entries()
+        # A later call finds the restart of an agent that does not answer now.
+        with contextlib.suppress(CbbError):
+            self.update_status(self._recorder.get_status(STATUS_TIMEOUT_SECONDS))
 
     def retry_entries(self) -> None:
         """Record each refused entry whose last attempt is `RETRY_INTERVAL_SECONDS` old."""
@@ -104,10 +137,12 @@ class RetainedEntries:
         can_have_overflow = has_new_overflow or has_new_boot
         if can_have_overflow:
             self._overflow_time = time.monotonic()
-        for entry in self._entries.values():
+        for (event_type, _), entry in self._entries.items():
             if has_new_chain:
                 entry.is_refused, entry.publication_time = True, None
-            entry.is_refused |= has_new_boot and not (is_clean_restart or entry.is_durable)
+            # A schema has no confirmation, and a crash can have lost its replacement.
+            outlasts_crash = entry.is_durable and not event_type.startswith(SCHEMA_PREFIX)
+            entry.is_refused |= has_new_boot and not (is_clean_restart or outlasts_crash)
             if entry.max_sequence is None:
                 entry.max_sequence = status["last_sequence"]
             entry.is_durable |= status["durable_entry_count"] > entry.max_sequence

@@ -113,6 +113,7 @@ class RecordingPublisher:
         self._lock = threading.Lock()
         self._retained_entries = RetainedEntries(recorder, self._log_error)
         self._retained_entries.record_schema(self._topic, get_type_name(message_class))
+        self._retained_entries.poll_status()
         node.create_timer(RETRY_INTERVAL_SECONDS, self._retry_entries, clock=create_steady_clock())
 
     def _list_node_publishers(self) -> set[bytes]:
@@ -125,7 +126,7 @@ class RecordingPublisher:
 
     def _retry_entries(self) -> None:
         with self._lock:
-            self._retained_entries.find_refused_entries()
+            self._retained_entries.poll_status()
             self._retained_entries.retry_entries()
 
     def get_subscription_count(self) -> int:
