@@ -74,16 +74,23 @@ def test_detects_wrong_result(record, expected):
 
 
 @pytest.mark.parametrize(
-    ("node", "expected"), [("node-1", set()), ("node-2", {"check_reads_are_audited"})]
+    ("node", "end_second", "expected"),
+    [
+        ("node-1", 40, set()),
+        ("node-1", 50, {"check_reads_are_audited"}),
+        ("node-2", 40, {"check_reads_are_audited"}),
+    ],
 )
 def test_accepts_an_audit_gap_only_for_an_unobserved_lost_node(
-    node: str, expected: set[str]
+    node: str, end_second: int, expected: set[str]
 ) -> None:
     fault = replace(OUTAGE, kind="restart_cluster_without_node", detail="node-1")
     assert AUDIT.log is not None
-    log = replace(
-        AUDIT.log, problems=(f"{node} was unreachable and then left the cluster, so its entries",)
+    problem = (
+        f"{node} was unreachable and then left the cluster, so its entries "
+        f"from 1970-01-01T00:00:34Z to 1970-01-01T00:00:{end_second}Z may be missing"
     )
+    log = replace(AUDIT.log, problems=(problem,))
     assert (
         list_failed_checkers(fault, replace(AUDIT, call=create_call(95, status=3), log=log))
         == expected

@@ -10,6 +10,8 @@ from promise_check.history.records import (
 )
 from promise_check.history.times import SECOND
 from tests.planting import (
+    ONE_FAULT,
+    OUTAGE,
     change_answer,
     list_failed_checkers,
 )
@@ -17,6 +19,7 @@ from tests.valid_history import (
     CART_AFTER,
     FINAL_FINDINGS,
     FINAL_QUERY,
+    QUERY,
     create_call,
     create_listing,
 )
@@ -42,6 +45,13 @@ def check_final_findings(findings, *added, removed=()):
 )
 def test_detects_finding_without_a_fault(kind):
     assert check_final_findings((Finding(kind, "cart", False),)) == {"check_no_false_findings"}
+
+
+def test_accepts_unreadable_entries_only_in_an_outage():
+    finding = Finding("retained_limit", "cart", False, detail="sequences 1 to 2 could not be read")
+    query = change_answer(QUERY, findings=(finding,))
+    assert list_failed_checkers(OUTAGE, query) == set()
+    assert list_failed_checkers(ONE_FAULT, query) == {"check_no_false_findings"}
 
 
 def test_detects_mismatch_that_blames_a_robot():

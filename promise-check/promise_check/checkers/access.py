@@ -1,11 +1,12 @@
 """The role table and the audit log of docs/access.md."""
 
+import re
 from collections import Counter
 from collections.abc import Iterator
 
 from promise_check.checkers.violation import Violation
 from promise_check.history.records import AccessAttempt, AuditRead, NodeFault
-from promise_check.history.times import NEVER
+from promise_check.history.times import NEVER, parse_time
 from promise_check.model.history import History
 from promise_check.model.storage import find_acknowledgement_times
 
@@ -23,6 +24,15 @@ PERMITTED_ROLES = {
 }
 # With a site scope, these list that site only.
 FILTERED_ACTIONS = {"sites", "audit"}
+# No peer observed the node of such a fault, so the log must name when it may have served.
+GAP_CAUSES = {
+    "restart_cluster_without_node": "left the cluster",
+    "restore_old_disk_beside_stale_peer": "lost its disk",
+}
+GAP_PATTERN = re.compile(
+    r"(?P<node>\S+) was unreachable and then (?P<cause>.+), "
+    r"so its entries from \S+ to (?P<to>\S+) may be missing"
+)
 
 
 def check_access_rules(history: History) -> Iterator[Violation]:
@@ -61,20 +71,11 @@ def check_scope_hides_other_sites(history: History) -> Iterator[Violation]:
 
 def check_reads_are_audited(history: History) -> Iterator[Violation]:
     performed = Counter((query.user, query.source) for query, _ in history.answers)
-    # No peer observed such a node, so the log must name the period in which it may have served.
-    causes = {
-        "restart_cluster_without_node": "left the cluster",
-        "restore_old_disk_beside_stale_peer": "lost its disk",
-    }
     for read in history.get_records(AuditRead):
-        expected_prefixes = tuple(
-            f"{fault.detail.partition(',')[0]} was unreachable and then {causes[fault.kind]}"
-            for fault in history.get_records(NodeFault)
-            if fault.kind in causes and fault.started < read.call.finished
-        )
         problems = read.log.problems if read.log else ()
         is_expected = problems and all(
-            problem.startswith(expected_prefixes) for problem in problems
+            any(_is_gap_of_fault(problem, fault) for fault in history.get_records(NodeFault))
+            for problem in problems
         )
         if read.call.status != (3 if is_expected else 0):
             yield Violation.from_exit(read.call)
@@ -85,3 +86,14 @@ def check_reads_are_audited(history: History) -> Iterator[Violation]:
             if (audited_count := audited[user, action]) < performed_count:
                 message = f"{user=}, {action=} has {performed_count=} but {audited_count=}"
                 yield Violation.from_call(read.call, message)
+
+
+def _is_gap_of_fault(problem: str, fault: NodeFault) -> bool:
+    """Return whether `problem` names the node of `fault`, and a period that ends during it."""
+    match = GAP_PATTERN.fullmatch(problem)
+    return (
+        match is not None
+        and match["node"] == fault.detail.partition(",")[0]
+        and match["cause"] == GAP_CAUSES.get(fault.kind)
+        and fault.started <= parse_time(match["to"]) <= fault.finished
+    )

@@ -53,6 +53,7 @@ def check_no_false_findings(history: History) -> Iterator[Violation]:
             "clock_anomaly": history.has_fault(robot, "clock"),
             "after_revocation": history.has_fault(robot, "revoke"),
             "storage_damage": has_disk_fault,
+            "retained_limit": _is_only_in_outages(history, finding),
         }
         may_blame = finding.kind in ("fork", "gap", "chain_restart")
         if not is_possible.get(finding.kind, False) or (finding.blames_robot and not may_blame):
@@ -102,6 +103,19 @@ def check_fork_has_one_finding(history: History) -> Iterator[Violation]:
         is_stored_fork = finding.kind == "fork" and finding.id
         if is_stored_fork and first_ids.setdefault(finding.robot, str(finding.id)) != finding.id:
             yield Violation.from_call(call, f"{finding} repeats id={first_ids[finding.robot]}")
+
+
+def _is_only_in_outages(history: History, finding: Finding) -> bool:
+    """Return whether `finding` names unreadable entries, and only in answers during an outage."""
+    return (
+        "could not be read" in finding.detail
+        and finding not in _get_final_findings(history)
+        and all(
+            history.overlaps_outage(query.call)
+            for query, answer in history.answers
+            if finding in answer.findings
+        )
+    )
 
 
 def _get_final_findings(history: History) -> tuple[Finding, ...]:
