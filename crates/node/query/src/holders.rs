@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{NodeId, StreamKey};
-use cbb_protocol::Rpc;
+use cbb_protocol::{Rpc, collect_replies};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::cluster::Cluster;
-use crate::hedge::collect_replies;
 
 /// How long a replica may be silent before another is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);

@@ -11,14 +11,14 @@ use cbb_evidence::DecodedRobot;
 use cbb_format::{ChainId, RobotId, Seal, SequenceRange, StreamClass, StreamKey};
 use cbb_merkle::{LogProofs, RangeLeaf};
 use cbb_platform::WorkClass;
-use cbb_protocol::{Rpc, TrafficClass};
+use cbb_protocol::{Rpc, TrafficClass, collect_replies};
 use cbb_transparency::RangeRequest;
 use futures::future::{RemoteHandle, join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout_at;
 
 use crate::QueryError;
-use crate::hedge::{collect_replies, spawn_task};
+use crate::hedge::spawn_task;
 use crate::loader::Loader;
 use crate::messages::Need;
 use crate::plan::RobotPlan;

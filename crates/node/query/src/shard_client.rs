@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use cbb_control_state::{ControlState, QUORUM_SIZE, ReplicaSet, Robot, Shard};
 use cbb_format::{ChainId, NodeId};
-use cbb_protocol::Rpc;
+use cbb_protocol::{Rpc, collect_replies};
 
 use crate::QueryError;
 use crate::cluster::Cluster;
-use crate::hedge::collect_replies;
 use crate::messages::{QuorumRead, ShardRequest, ShardResponse};
 use crate::reconcile::has_quorum;
 

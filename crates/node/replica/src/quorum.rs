@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_control_state::{ControlState, QUORUM_SIZE, ReplicaSet};
 use cbb_format::{NodeId, StoredRecord};
-use cbb_protocol::{Rpc, TrafficClass};
+use cbb_protocol::{Rpc, TrafficClass, collect_replies};
 use cbb_storage::Priority;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -22,6 +22,8 @@ const LIVE_TIMEOUT: Duration = Duration::from_secs(3);
 const THROTTLED_LIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const BULK_TIMEOUT: Duration = Duration::from_secs(20);
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a remote coordinator is awaited before the next is asked too. A paused node counts as live for longer.
+const FORWARD_HEDGE_DELAY: Duration = Duration::from_millis(300);
 
 /// Why a record is not known to be durable on two replicas.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -283,21 +285,22 @@ impl Context {
         let version = state.version;
         let save_group = |(mut replicas, records): (ReplicaSet, Vec<StoredRecord>)| async move {
             replicas.sort_by_key(|node| (*node != self.node_id, !self.control.is_node_live(*node)));
-            let mut result = Ok(());
-            for node in replicas {
-                let call = self.mesh.call_with_attachment(
-                    node,
-                    &Coordinate { version },
-                    encode_records(&records),
-                    FORWARD_TIMEOUT,
-                );
-                result =
-                    call.await.map_or_else(|error| Err(WriteError::NoQuorum(error.to_string())), |(result, _)| result);
-                if result.is_ok() {
-                    break;
-                }
-            }
-            result
+            let call =
+                |node| {
+                    let attachment = encode_records(&records);
+                    self.mesh.call_with_attachment(node, &Coordinate { version }, attachment, FORWARD_TIMEOUT).map(
+                        |reply| {
+                            Some(reply.map_or_else(
+                                |error| Err(WriteError::NoQuorum(error.to_string())),
+                                |(result, _)| result,
+                            ))
+                        },
+                    )
+                };
+            let hedge_delay = if replicas[0] == self.node_id { FORWARD_TIMEOUT } else { FORWARD_HEDGE_DELAY };
+            let is_saved = |replies: &[(_, Result<(), _>)]| replies.iter().any(|(_, result)| result.is_ok());
+            let mut replies = collect_replies(&replicas, 1, hedge_delay, call, is_saved).await;
+            replies.pop().expect("each call has a result").1
         };
         futures::future::try_join_all(groups.into_iter().map(save_group)).await.map(drop)
     }

@@ -5,6 +5,7 @@ use serde_json::json;
 
 use super::*;
 use crate::harness::wait_until;
+use crate::http::{get_loopback_address, read_administrator_token, send_request};
 use crate::monitoring::find_leader_index;
 use crate::robot_session::{RunningAgent, run_query};
 
@@ -135,4 +136,49 @@ async fn node_that_is_catching_up_searches_every_site_and_reads_local_time() {
     );
     assert_eq!(search["sites"], json!(["depot", "plant"]));
     assert_eq!(list_types(&explanation["events"]), ["collision"]);
+}
+
+#[tokio::test]
+async fn node_without_a_replica_saves_listed_events_past_a_silent_replica() {
+    let cluster = TestCluster::start_with(4, crate::node_faults::FAULT_SETTING).await;
+    enroll_robot(&cluster, "cart").await;
+    let placement = cluster.run("placement --format json").await.parse_json();
+    let replicas = placement["shards"][0]["replicas"].as_array().unwrap();
+    let mut indexes = [0, 1, 2, 3];
+    indexes.sort_by_key(|index| replicas.iter().position(|name| *name == format!("node-{}", index + 1)));
+    let [query_index, silent_index, _, slow_index] = indexes;
+    // Only the leader and its peers ping a node without a replica.
+    wait_until("neither end of the cut link leads", async || {
+        let leader_index = find_leader_index(&cluster).await;
+        if ![query_index, silent_index].contains(&leader_index) {
+            return Some(());
+        }
+        cluster.nodes.kill_node(leader_index).await.unwrap();
+        find_leader_index(&cluster).await;
+        cluster.nodes.start_node(leader_index).await.unwrap();
+        cluster.nodes.wait_until_ready().await.unwrap();
+        None
+    })
+    .await;
+    let faults = cbb_fleet_simulator::NodeFaults { sync_delay_ms: 100, ..Default::default() };
+    crate::node_faults::set_faults(&cluster, slow_index, faults);
+    let cuts = json!({cluster.nodes.get_node_config(silent_index).listen_address.to_string(): "silent"});
+    let faults = cbb_fleet_simulator::NodeFaults { cuts: serde_json::from_value(cuts).unwrap(), ..Default::default() };
+    crate::node_faults::set_faults(&cluster, query_index, faults);
+    // A starting node applies its faults before it connects.
+    cluster.nodes.kill_node(query_index).await.unwrap();
+    cluster.nodes.start_node(query_index).await.unwrap();
+
+    let client = cluster.nodes.client().with_single_endpoint(query_index);
+    let (address, token) = (get_loopback_address(&cluster, query_index), read_administrator_token(&cluster));
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    wait_until("a query has saved an event that the slow replica lacked", async || {
+        let selection = json!({"site": "plant", "from": Timestamp::now(), "to": "2100-01-01T00:00:00Z"});
+        agent.save_event(json!({"type": "brake", "urgent": true})).await;
+        client.fetch_bytes(&cbb_api::Request::post("/v1/query", &json!({"selection": selection}))).await.ok()?;
+        let (_, metrics) = send_request(address, reqwest::Method::GET, "/metrics", &token, "").await;
+        let line = metrics.lines().find(|line| line.starts_with("cbb_query_repaired_records")).unwrap();
+        (line.rsplit(' ').next()?.parse::<f64>().unwrap() > 0.0).then_some(())
+    })
+    .await;
 }
