@@ -40,6 +40,13 @@ describe("ROS messages", () => {
     );
   });
 
+  it("prefers a package's own Header to that of std_msgs", () => {
+    const standard = "Header header\n====\nMSG: std_msgs/Header\nuint8 seq";
+    assert.deepEqual(decodeHex("0001000007", standard, true), { header: { seq: 7 } });
+    const own = `${standard}\n====\nMSG: test/Header\nuint8 id`;
+    assert.deepEqual(decodeHex("0001000007", own, true), { header: { id: 7 } });
+  });
+
   it("refuses a payload that contradicts its schema, without unbounded work", () => {
     assert.throws(() => decodeHex("01", "int32 value", false), /shorter/);
     assert.throws(() => decodeHex("0102", "int8 value", false), /longer/);

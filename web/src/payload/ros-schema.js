@@ -21,7 +21,6 @@ export function normalizeTypeName(name) {
  */
 function resolveTypeName(type, enclosingType) {
   if (type.includes("/")) return normalizeTypeName(type);
-  if (type === "Header") return "std_msgs/Header";
   const isPrimitive = /^(bool|byte|char|u?int(8|16|32|64)|float(32|64)|w?string|time|duration)$/.test(type);
   return isPrimitive ? type : `${enclosingType.split("/")[0]}/${type}`;
 }
@@ -46,6 +45,10 @@ export function parseRosSchema(rootName, definition) {
       const arrayLength = length === undefined ? null : /^\d/.test(length) ? Number(length) : "variable";
       if (!constantSign) types.get(typeName)?.push({ name, type: resolveTypeName(type, typeName), arrayLength });
     }
+  }
+  // `Header` without a package is that of `std_msgs`, unless the package defines its own.
+  for (const field of [...types.values()].flat()) {
+    if (field.type.endsWith("/Header") && !types.has(field.type)) field.type = "std_msgs/Header";
   }
   return types;
 }
