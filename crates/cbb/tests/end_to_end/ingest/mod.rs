@@ -322,6 +322,23 @@ async fn reports_a_revocation_once_whichever_segment_each_node_sees_first() {
 }
 
 #[tokio::test]
+async fn reports_an_unknown_key_only_if_its_branch_has_no_hole() {
+    let (cluster, mut robot) = start_robot("").await;
+    robot.record_events(3, "common");
+    let mut clone = robot.clone();
+    robot.record_events(20, "left");
+    clone.record_events(20, "right");
+    let mut connection = robot.connect(0).await;
+    connection.upload(robot.build_segment(BOOT, 20)).await.unwrap();
+    for (mut branch, expected_kinds) in [(clone, &[][..]), (robot, &["unknown_key"])] {
+        branch.key = cbb_format::SigningKey::from_seed([7; 32]);
+        let result = connection.upload(branch.build_segment(10, 12)).await;
+        assert!(matches!(result, Err(Refusal::Deferred { .. })), "{result:?}");
+        wait_for_findings(&cluster, expected_kinds).await;
+    }
+}
+
+#[tokio::test]
 async fn reports_an_unknown_key_without_naming_a_robot() {
     let (cluster, mut robot) = start_robot("").await;
     robot.record_events(3, "a");

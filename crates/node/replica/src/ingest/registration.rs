@@ -7,8 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_control_state::{ControlState, MAX_CHAINS_PER_ROBOT};
 use cbb_format::{
-    ChainId, Finding, FindingKind, KeyId, RobotId, Segment, SequenceRange, StoredRecord, StreamClass, StreamKey,
+    ChainId, DecodedSegment, Finding, FindingKind, KeyId, RobotId, Segment, SequenceRange, StoredRecord, StreamClass,
+    StreamKey,
 };
+use cbb_platform::WorkClass;
 use cbb_protocol::robot::{Refusal, describe_unknown_key};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -226,6 +228,24 @@ impl Context {
         self.require_finding(finding).await
     }
 
+    /// Whether this node has other entries at the sequence before `segment`, but not its predecessor.
+    async fn follows_missing_branch(&self, robot: RobotId, segment: &Segment) -> bool {
+        let Some(sequence) = segment.sequences.first.checked_sub(1) else { return false };
+        let stream = StreamKey { robot, chain: segment.chain, class: StreamClass::Sealed };
+        let Ok(page) = self.store.read_records(&stream, SequenceRange::new(sequence, sequence), usize::MAX).await
+        else {
+            return false;
+        };
+        let find_hash = move |record: StoredRecord| {
+            let (stored, mut decoded) = (Segment::parse(record.segment).ok()?, DecodedSegment::default());
+            decoded.decode(&stored).ok()?;
+            decoded.get_hashes().get(sequence.checked_sub(stored.sequences.first)? as usize).copied()
+        };
+        let list_hashes = move || Vec::from_iter(page.records.into_iter().filter_map(find_hash));
+        let hashes = self.platform.run_blocking(WorkClass::Repair, list_hashes).await;
+        !hashes.is_empty() && !hashes.contains(&segment.previous_hash)
+    }
+
     /// Reports a key that the confirmed registry lacks, unless a key entry or a surviving disk could still introduce it.
     async fn report_unknown_key(
         &self,
@@ -239,6 +259,7 @@ impl Context {
         };
         if !self.control.get_state().is_being_restored()
             && self.find_missing_sequences(robot, segment.chain, segment.sequences.first).is_empty()
+            && !self.follows_missing_branch(robot, &segment).await
         {
             let finding = Finding {
                 discriminator: u64::from_le_bytes(key_id.0),
