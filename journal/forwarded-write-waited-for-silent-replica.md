@@ -6,7 +6,7 @@
 
 **Cause.** A node without a replica forwarded the write to the first replica that seemed live, and waited 5 s for it. A query waits 1 s. That caused 11 of the 13 degraded answers of healthy nodes in one run. The other two came 1.3 s after a partition had ended, while a connection was not yet restored and the next node was already faulty.
 
-A wrong guess was that shard moves use up a query's three attempts: 16 shards that moved under continuous queries gave no degraded answer.
+[Shard moves](shard-moves-used-up-attempts.md) were a second cause.
 
 **Fix.** After 300 ms the next replica is asked too, by the same function that hedges reads.
 

@@ -32,6 +32,8 @@ use crate::{EventList, QueryError, QueryOptions, QueryResult, QueryStats, Questi
 const PARTS_PER_OPEN_QUERY: usize = 6;
 /// A query starts again when a replica set changes or a replica fails under it.
 const MAX_ATTEMPTS: usize = 3;
+/// For this long, an attempt during which the shard map changed does not count. A drain changes it many times in a row.
+const SHARD_MOVE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a query waits for the registration of a saved chain. It covers an election.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a query waits for its turn to gather evidence.
@@ -274,6 +276,8 @@ impl ScopedEngine {
             if let Err(QueryError::Interrupted(cause)) = &result
                 && remaining_attempts > 0
             {
+                let has_moved = !session.state.shards.ptr_eq(&self.0.cluster.control.get_state().shards);
+                remaining_attempts += usize::from(has_moved && start.elapsed() < SHARD_MOVE_TIMEOUT);
                 tracing::debug!(cause, "starting a query again");
                 continue;
             }

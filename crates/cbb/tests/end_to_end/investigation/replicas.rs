@@ -5,7 +5,6 @@ use serde_json::json;
 
 use super::*;
 use crate::harness::wait_until;
-use crate::http::{get_loopback_address, read_administrator_token, send_request};
 use crate::monitoring::find_leader_index;
 use crate::robot_session::{RunningAgent, run_query};
 
@@ -160,25 +159,23 @@ async fn node_without_a_replica_saves_listed_events_past_a_silent_replica() {
         None
     })
     .await;
-    let faults = cbb_fleet_simulator::NodeFaults { sync_delay_ms: 100, ..Default::default() };
+    let faults = cbb_fleet_simulator::NodeFaults { sync_delay_ms: 800, ..Default::default() };
     crate::node_faults::set_faults(&cluster, slow_index, faults);
     let cuts = json!({cluster.nodes.get_node_config(silent_index).listen_address.to_string(): "silent"});
     let faults = cbb_fleet_simulator::NodeFaults { cuts: serde_json::from_value(cuts).unwrap(), ..Default::default() };
     crate::node_faults::set_faults(&cluster, query_index, faults);
-    // A starting node applies its faults before it connects.
-    cluster.nodes.kill_node(query_index).await.unwrap();
-    cluster.nodes.start_node(query_index).await.unwrap();
 
     let client = cluster.nodes.client().with_single_endpoint(query_index);
-    let (address, token) = (get_loopback_address(&cluster, query_index), read_administrator_token(&cluster));
     let mut agent = RunningAgent::start(&cluster, "cart", "");
-    wait_until("a query has saved an event that the slow replica lacked", async || {
-        let selection = json!({"site": "plant", "from": Timestamp::now(), "to": "2100-01-01T00:00:00Z"});
-        agent.save_event(json!({"type": "brake", "urgent": true})).await;
-        client.fetch_bytes(&cbb_api::Request::post("/v1/query", &json!({"selection": selection}))).await.ok()?;
-        let (_, metrics) = send_request(address, reqwest::Method::GET, "/metrics", &token, "").await;
-        let line = metrics.lines().find(|line| line.starts_with("cbb_query_repaired_records")).unwrap();
-        (line.rsplit(' ').next()?.parse::<f64>().unwrap() > 0.0).then_some(())
+    wait_until("ten queries in a row have saved the event that the slow replica lacked", async || {
+        for _ in 0..10 {
+            let selection = json!({"site": "plant", "from": Timestamp::now(), "to": "2100-01-01T00:00:00Z"});
+            agent.save_event(json!({"type": "brake", "urgent": true})).await;
+            let request = json!({"selection": selection, "format": "json"});
+            let answer: Value = client.post_json("/v1/query", &request).await.ok()?;
+            (answer["events"].as_array()?.last()?["saved"] == true).then_some(())?;
+        }
+        Some(())
     })
     .await;
 }
