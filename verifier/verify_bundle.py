@@ -2628,11 +2628,13 @@ def is_witnessed_by(leaves: Iterable[Leaf], due_time: int | None = None) -> bool
     )
 
 
-def follows_later_anchor(robot: Robot, entry: Entry, time: int) -> bool:
-    """Return whether `entry` is after `time`, as is the beacon of an anchor that precedes it."""
-    if entry.time.earliest <= time:
-        return False
+def follows_later_anchor(robot: Robot, entries: list[Entry], time: int) -> bool:
+    """Return whether a run's `entries` are after `time`, as is the beacon of an earlier anchor."""
     later_chains = {chain.id for chain in robot.record.chains if chain.registered_at > time}
+    dated = (e for e in entries if e.chain not in later_chains or not e.type.startswith("cbb."))
+    if any(e.time.earliest <= time for e in dated):
+        return False
+    entry = min(entries, key=lambda e: e.sequence)
     earlier: list[Entry] = []
     for branch in robot.branches:
         if entry in branch.entries:
@@ -2656,7 +2658,7 @@ def is_run_late(
     later_leaves = [leaf for leaf in matching if leaf.last_sequence >= sequence]
     if is_witnessed_by(later_leaves + end_leaves, due_time):
         return False
-    return not follows_later_anchor(robot, min(entries, key=lambda e: e.sequence), due_time)
+    return not follows_later_anchor(robot, entries, due_time)
 
 
 @dataclass

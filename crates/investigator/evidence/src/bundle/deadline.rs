@@ -1,6 +1,7 @@
 //! When the witnesses must have seen a range.
 
 use cbb_format::StreamClass;
+use cbb_format::system::is_system_type;
 use cbb_merkle::LoggedRange;
 
 use super::log_junction::Run;
@@ -46,6 +47,7 @@ fn follows_later_anchor(robot: &DecodedRobot, run: &Run<'_>, time: i64) -> bool 
         find_entry(&robot.branches, &robot.segments, loaded.segment.chain, sequence, hash)
     };
     let is_later_chain = |id| robot.record.chains.iter().any(|chain| chain.id == id && chain.registered_at > time);
+    let is_after = |it: Position| robot.branches[it.branch].timeline.times[it.index].interval.earliest > time;
     let first = run.sequences.first;
     let start = run.iter().find(|loaded| loaded.segment.sequences.first == first).and_then(|it| locate(it, first));
     start.is_some_and(|Position { branch, index }| {
@@ -58,8 +60,15 @@ fn follows_later_anchor(robot: &DecodedRobot, run: &Run<'_>, time: i64) -> bool 
             let mut anchors = loaded.anchors.iter().filter(|it| it.proven_earliest > time);
             loaded.attested_time.is_none() && anchors.any(|it| locate(loaded, it.sequence).is_some_and(precedes_run))
         };
-        robot.branches[branch].timeline.times[index].interval.earliest > time
-            && robot.segments.iter().any(has_later_anchor)
+        let starts_later = match is_later_chain(run.chain) {
+            // Nothing bounds the time of a genesis entry from below.
+            true => run.iter().all(|loaded| {
+                let event = loaded.decoded.iter_entries().find(|entry| !is_system_type(entry.event_type()));
+                event.is_none_or(|entry| locate(loaded, entry.header().sequence).is_some_and(is_after))
+            }),
+            false => is_after(Position { branch, index }),
+        };
+        starts_later && robot.segments.iter().any(has_later_anchor)
     })
 }
 

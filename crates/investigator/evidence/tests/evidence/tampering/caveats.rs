@@ -109,6 +109,7 @@ impl Suite {
         self.accept("later-run-of-fork", "A second run on another branch than that anchor", 2, file);
         let add_chain = |robot: &mut Robot, _| {
             let mut replacement = Robot::enroll("cart", at(200_000));
+            replacement.boot(at(200_050));
             replacement.anchor(at(200_100));
             robot.add_chain(replacement, at(200_000));
         };
@@ -120,6 +121,14 @@ impl Suite {
         );
         let file = export_runs(7000, add_chain);
         self.accept("later-run-of-new-chain-without-anchor", "The same chain without that anchor", 2, file);
+        let file = export_runs(9000, |robot, _| {
+            let mut replacement = Robot::enroll("cart", at(2000));
+            replacement.offline_until = at(200_000);
+            replacement.record(at(6000), Input::new("accelerate"));
+            replacement.anchor(at(200_100));
+            robot.add_chain(replacement, at(200_000));
+        });
+        self.accept("later-run-of-new-chain-with-event", "A later chain with an event in the window", 2, file);
     }
 }
 

@@ -118,6 +118,7 @@ fn labels_the_forgeries_that_cannot_be_rejected() {
         ("later-run-without-anchor", &["late_witness"]),
         ("later-run-of-fork", &["late_witness"]),
         ("later-run-of-new-chain", &[]),
+        ("later-run-of-new-chain-with-event", &["late_witness"]),
         ("later-run-of-new-chain-without-anchor", &["late_witness"]),
     ] {
         let mut codes = list_codes(&cases.iter().find(|case| case.name == name).unwrap().file, 2);
