@@ -495,6 +495,7 @@ fn look_up_window(
     };
     if needs_window {
         add_retained(index, &mut search, start)?;
+        crate::expired_holes::add_later_tombstones(index, &mut search)?;
     }
     Ok(Some(search))
 }

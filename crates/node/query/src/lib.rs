@@ -24,6 +24,7 @@ mod early_proofs;
 mod engine;
 mod error;
 mod event_list;
+mod expired_holes;
 mod expiry;
 mod explain;
 mod export;
