@@ -14,10 +14,11 @@ reply arrives within 8 s. A further test found three faults in the first version
 | Fault | Correction |
 |---|---|
 | A reply after 10 s ended the silence, and a query took 85 s. b6ae856 took 32 s | Only a reply within the timeout counts |
-| If only the marker replied, each read of a hung object waited 8 s | After one such read, that object's reads fail at once for 2 s. Other objects keep the full timeout |
+| If only the marker replied, each read of a hung object waited 8 s | After one such read and a retry of 2 s, that object's reads fail at once for 2 s. Without the retry, a few lost requests failed a query, as another test showed. Other objects keep the full timeout |
 | The short timeout outlasted an outage by up to 17 s, because the marker's last request stayed unanswered | A new request starts every 2 s beside it |
 
-With named pipes in place of all objects, a hot query now takes 7 s, against 14 s before and 16 s on b6ae856.
+With named pipes in place of all objects, a hot query takes 14 s, as before, and 16 s on b6ae856.
 
 **Test.** `reads_fail_quickly_only_while_the_store_is_silent`, `reads_fail_quickly_while_the_marker_replies_after_their_timeout`,
-`repeated_reads_of_a_hung_object_share_one_timeout_and_affect_no_other`, `unanswered_read_of_the_marker_does_not_prolong_an_outage`.
+`repeated_reads_of_a_hung_object_share_one_timeout_and_affect_no_other`, `retry_succeeds_if_the_store_lost_only_the_earlier_requests`,
+`unanswered_read_of_the_marker_does_not_prolong_an_outage`.

@@ -548,11 +548,22 @@ mod tests {
             objects.read_range(&object, 0..4).await.unwrap_err();
         }
         assert!(start.elapsed() < 2 * READ_TIMEOUT);
-        set_delay(crate::stalled_objects::RETRY_DELAY.as_secs());
+        set_delay(crate::stalled_objects::LIMIT_DURATION.as_secs());
         assert_eq!(objects.read_range(&other_object, 0..4).await.unwrap(), "data");
         // A read that its caller cancels early shows no stall.
         tokio::time::timeout(HEDGE_DELAY, objects.read_range(&object, 0..4)).await.unwrap_err();
         assert_eq!(objects.read_range(&object, 0..4).await.unwrap(), "data");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retry_succeeds_if_the_store_lost_only_the_earlier_requests() {
+        let (objects, object, set_delay) = create_throttled_store().await;
+        set_delay(900);
+        objects.read_range(&object, 0..4).await.unwrap_err();
+        for delay_seconds in [1, 5] {
+            set_delay(delay_seconds);
+            assert_eq!(objects.read_range(&object, 0..4).await.unwrap(), "data");
+        }
     }
 
     #[tokio::test(start_paused = true)]
