@@ -168,3 +168,24 @@ async fn revoked_robot_is_salvaged_while_the_archive_is_down() {
     std::fs::rename(moved_path, archive_path).unwrap();
     cluster.run("robot salvage cart").await.assert_success();
 }
+
+#[tokio::test]
+async fn next_pass_deletes_a_revoked_copy_that_ends_with_the_kept_last_entry() {
+    let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
+    record_with(&cluster, "cart", "", &[]).await;
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "lidar", "payload": 1})]).await;
+    cluster.run("robot salvage cart").await.assert_success();
+    wait_until_logged(&cluster, &crate::robot_session::select_since(start)).await;
+    cluster.run("robot revoke cart --reason wreck").await.assert_success();
+    cluster.run("retention set --other-types --max-age 1d").await.assert_success();
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention apply").await.assert_success();
+
+    record_with(&cluster, "cart", "", &[json!({"type": "impact", "payload": 2})]).await;
+    let is_deleted = async || {
+        cluster.run("retention apply").await.assert_success();
+        (count_payloads(&cluster, start, "lidar").await == 0).then_some(())
+    };
+    wait_until("the copy is deleted", is_deleted).await;
+    assert_eq!(count_payloads(&cluster, start, "impact").await, 1);
+}
