@@ -2329,6 +2329,9 @@ def find_retained_entries(robot: Robot, header: Header) -> list[Entry]:
         return {(e.type, e.source.partition("mcap_times=")[0]): e for e in entries}.values()
 
     window, current = header.selection.window, list_current_branches(robot, header.selection)
+    stays = get_site_windows(robot.record, header.selection, MIN, MAX)
+    if header.version >= 3 and stays:
+        window = Interval(window.earliest, stays[-1].latest)
     context: list[Entry] = []
     earlier: list[Entry] = []
     for branch in robot.branches:

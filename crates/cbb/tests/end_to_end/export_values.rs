@@ -178,19 +178,44 @@ async fn tables_and_mcap_name_the_vehicle_of_an_observed_event() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the schema is in force without a finding")]
-async fn known_issue_schema_from_before_a_crash_is_unconfirmed() {
-    let cluster = start_with_robots("", &["cart"]).await;
-    let mut agent = RunningAgent::start(&cluster, "cart", "");
-    agent.save_event(create_schema_event("float64 speed")).await;
-    agent.kill().await;
-    record_event(&cluster, "cart", json!({"type": "restarted"})).await;
-    crate::investigation::wait_for_event_age(&cluster, "--type restarted", 1).await;
-    let start = jiff::Timestamp::now();
-    record_event(&cluster, "cart", json!({"type": "/status", "payload": "value"})).await;
-    let selection = crate::investigation::close_window(&cluster, start, &["cart"]).await;
-
-    let has_schema = export_selection(&cluster, &selection).await.iter().any(|it| it[1] == "acme/msg/Status");
-    let has_finding = run_query(&cluster, &selection).await["findings"].to_string().contains("retained_unconfirmed");
-    assert!(!has_schema || has_finding, "the schema is in force without a finding");
+async fn schema_from_before_a_crash_is_unconfirmed_until_it_is_stated_again() {
+    let robots = ["confirmed", "crashed", "crashed-and-dropped", "dropped", "healthy", "repeated"];
+    let cluster = start_with_robots("", &robots).await;
+    for robot in robots {
+        let mut agent = RunningAgent::start(&cluster, robot, "");
+        agent.save_event(create_schema_event("float64 speed")).await;
+        if matches!(robot, "dropped" | "healthy") {
+            agent.finish().await
+        } else {
+            agent.kill().await
+        }
+        let mut agent = RunningAgent::start(&cluster, robot, "");
+        let event = match robot {
+            "confirmed" => json!({"type": "cbb.confirm:cbb.schema:/status", "retained": true}),
+            "repeated" => create_schema_event("float64 speed"),
+            _ => json!({"type": "restarted"}),
+        };
+        agent.save_event(event).await;
+        if !matches!(robot, "crashed" | "healthy") {
+            agent.send_request(json!({"command": "report_dropped_events", "event_count": 1, "age_ms": 0})).await;
+        }
+        agent.finish().await;
+    }
+    // The first window's records include the restart, and the second's do not.
+    for run_count in [0, 4] {
+        for _ in 0..run_count {
+            crate::investigation::close_window(&cluster, jiff::Timestamp::now(), &robots).await;
+        }
+        crate::investigation::wait_for_event_age(&cluster, "--include-system", 1).await;
+        let start = jiff::Timestamp::now();
+        record_event(&cluster, "crashed", json!({"type": "/status", "payload": "value"})).await;
+        let selection = crate::investigation::close_window(&cluster, start, &robots).await;
+        cluster.run(&format!("export {selection} --output {run_count}.cbb")).await.assert_success();
+        for source in [&selection, &format!("--bundle {run_count}.cbb --trust-root cluster/trust-root.json")] {
+            let findings = run_query(&cluster, source).await["findings"].take();
+            assert_eq!(crate::harness::list_field(&findings, "robot"), ["crashed", "crashed-and-dropped"], "{source}");
+            assert!(findings[0]["detail"].as_str().unwrap().contains("cbb.schema:/status"), "{findings}");
+        }
+        assert!(export_selection(&cluster, &selection).await.iter().any(|it| it[1] == "acme/msg/Status"));
+    }
 }

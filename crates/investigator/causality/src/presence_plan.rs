@@ -200,9 +200,11 @@ impl PresencePlanner<'_> {
             let last =
                 self.summaries[self.narrowed.overlapping.start.min(self.summaries.len() - 1)].range.sequences.last;
             let is_recent = |it: &&Summary| last.saturating_sub(it.range.sequences.first) <= MAX_LINKING_ENTRIES;
-            let Summary { zones, last_zone, .. } = previous.filter(|_| is_previous_linked).filter(is_recent)?;
+            // A seal's box can have a later pose, which does not stand for the time since a recovery.
+            let is_linked = is_previous_linked && !self.get_run().iter().any(|it| it.has_type(system::RECOVERY));
+            let Summary { zones, last_zone, .. } = previous.filter(|_| is_linked).filter(is_recent)?;
             zones.len() == 1
-                && self.get_run().iter().all(|it| it.zones == *zones && !it.has_type(system::RECOVERY))
+                && self.get_run().iter().all(|it| it.zones == *zones)
                 && self.regions[region_index].can_poses_exclude(last_zone)
         };
         Some(IndexedAbsence { region_index, is_conclusive })

@@ -132,17 +132,21 @@ impl<'a> Locator<'a> {
     /// Returns the last pose before the window of the robot and of each of its vehicles.
     ///
     /// The recorder searches for a chain's last pose, whichever machine it is of. So unloaded entries before
-    /// that pose can have replaced every earlier one.
+    /// that pose can have replaced every earlier one. So can the events that a later overflow, crash or hole lost.
     pub fn list_last_poses(&self) -> Vec<LastPose> {
         let mut latest: BTreeMap<Option<&str>, (Interval, ChainId, u64, Pose)> = BTreeMap::new();
         let mut last_hole_end = None;
-        for branch in &self.robot.branches {
+        let window = self.header.selection.window();
+        for branch in self.robot.branches.iter().filter(|branch| !self.robot.is_superseded_tail(branch, window)) {
             let (mut poses, mut hole_end) = (BTreeMap::new(), None);
             let times = branch.timeline.times.iter().map(|time| time.interval);
-            for (index, time) in times.take_while(|it| it.is_before(self.header.selection.window())).enumerate() {
+            for (index, time) in times.take_while(|it| it.is_before(window)).enumerate() {
                 let entry = self.robot.get_entry(branch.locations[index]);
                 if entry.header().sequence > 0 && !branch.follows_predecessor(index) {
                     hole_end = Some(time);
+                }
+                if branch.entries[index].kind.follows_lost_events() {
+                    poses.clear();
                 }
                 if let Some(pose) = self.get_pose(entry, time, BundleVersion::V3) {
                     if hole_end.is_some() {
@@ -152,6 +156,9 @@ impl<'a> Locator<'a> {
                     poses.insert(get_vehicle(entry), (time, branch.chain, entry.header().sequence, pose));
                 }
             }
+            let stated_end =
+                self.robot.iter_stated_discontinuities(branch.chain).filter_map(|it| it.last_sequence).max();
+            poses.retain(|_, (_, _, sequence, _)| Some(*sequence) >= stated_end);
             for (vehicle, found) in poses {
                 let known = latest.entry(vehicle).or_insert(found);
                 *known = if known.0 <= found.0 { found } else { *known };

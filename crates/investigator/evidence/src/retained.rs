@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_causality::EntryKind;
 use cbb_format::system::{CONFIRMATION_PREFIX, is_system_type};
-use cbb_format::{FindingKind, OriginalTimes};
+use cbb_format::{ChainId, ChannelSchema, FindingKind, OriginalTimes};
 
 use crate::chain::Position;
 use crate::{BundleVersion, DecodedRobot, EvidenceHeader, FindingRecord};
@@ -12,7 +12,36 @@ use crate::{BundleVersion, DecodedRobot, EvidenceHeader, FindingRecord};
 /// The most types that one finding names.
 const MAX_NAMED_TYPES: usize = 8;
 
+impl FindingRecord {
+    /// Creates the recorder's statement that events of `chain` are missing before `sequence`.
+    /// `hole_start` is the first sequence of the last hole, or 0.
+    pub fn from_discontinuity(robot: &str, chain: ChainId, hole_start: u64, sequence: u64) -> Self {
+        Self {
+            id: None,
+            kind: FindingKind::RetainedUnconfirmed,
+            robot: robot.to_owned(),
+            chain: Some(chain),
+            sequence: Some(hole_start),
+            last_sequence: Some(sequence),
+            other_robot: None,
+            blames_robot: false,
+            detail: format!("retained entries before sequence={sequence} may have been replaced"),
+            reported_at: None,
+        }
+    }
+
+    /// Like [`Self::from_discontinuity`], for an unclean restart. Only this statement has no `sequence` field.
+    pub fn from_recovery(robot: &str, chain: ChainId, sequence: u64) -> Self {
+        Self { sequence: None, ..Self::from_discontinuity(robot, chain, 0, sequence) }
+    }
+}
+
 impl DecodedRobot {
+    /// Returns the recorder's statements of the losses and holes in `chain` that precede the window's entries.
+    pub(crate) fn iter_stated_discontinuities(&self, chain: ChainId) -> impl Iterator<Item = &FindingRecord> + Clone {
+        self.findings.iter().filter(move |it| (it.kind, it.chain) == (FindingKind::RetainedUnconfirmed, Some(chain)))
+    }
+
     /// Returns the retained entries that overlap the window, and the last one before it of each type and source, if the
     /// robot is selected. Each current branch has its own; one of another branch counts only if none replaces it.
     pub(crate) fn list_retained_context(&self, header: &EvidenceHeader) -> Vec<Position> {
@@ -61,7 +90,7 @@ impl DecodedRobot {
             let branch = &self.branches[positions[0].branch];
             let entries = &branch.entries[..branch.count_entries_before(window)];
             let loss = entries.iter().rfind(|entry| entry.kind.follows_lost_events());
-            let holes = self.findings.iter().filter(|it| (it.kind, it.chain) == (kind, Some(branch.chain)));
+            let holes = self.iter_stated_discontinuities(branch.chain);
             let (end, cause) = [
                 loss.map(|entry| match entry.kind {
                     EntryKind::Recovery => (entry.sequence, "the robot restarted without a shutdown"),
@@ -73,18 +102,25 @@ impl DecodedRobot {
             .into_iter()
             .max()??;
             let get_entry = |position: &Position| self.get_entry(branch.locations[position.index]);
-            let confirmed_keys: BTreeSet<_> = (positions.iter().filter(|position| position.index < entries.len()))
+            let confirmations: BTreeMap<_, _> = (positions.iter().filter(|position| position.index < entries.len()))
                 .map(get_entry)
-                .filter(|entry| entry.header().sequence > end)
-                .filter_map(|entry| Some((entry.event_type().strip_prefix(CONFIRMATION_PREFIX)?, entry.source())))
+                .filter_map(|it| {
+                    Some(((it.event_type().strip_prefix(CONFIRMATION_PREFIX)?, it.source()), it.header().sequence))
+                })
                 .collect();
+            let recovery = entries.iter().rfind(|entry| entry.kind == EntryKind::Recovery).map(|entry| entry.sequence);
+            let stated_recoveries = holes.clone().filter(|it| it.sequence.is_none()).filter_map(|it| it.last_sequence);
+            let recovery_sequence = stated_recoveries.chain(recovery).max().unwrap_or(0);
             // After a hole, a confirmation can refer to a missing entry.
             let hole_start = holes.filter_map(|it| it.sequence).max().unwrap_or(0);
             let entries = Vec::from_iter(positions.iter().map(get_entry).filter(|entry| {
-                let sequence = entry.header().sequence;
+                let (sequence, event_type) = (entry.header().sequence, entry.event_type());
+                // A robot replaces a refused schema with an empty one, so an overflow leaves none unconfirmed.
+                let is_schema = event_type.starts_with(ChannelSchema::TYPE_PREFIX);
+                let end = if is_schema { recovery_sequence } else { end };
                 let is_confirmed =
-                    sequence > hole_start && confirmed_keys.contains(&(entry.event_type(), entry.source()));
-                sequence < end && !is_system_type(entry.event_type()) && !is_confirmed
+                    sequence > hole_start && confirmations.get(&(event_type, entry.source())) > Some(&end);
+                sequence < end && (is_schema || !is_system_type(event_type)) && !is_confirmed
             }));
             let types = BTreeSet::from_iter(entries.iter().map(|entry| entry.event_type()));
             let names = Vec::from_iter(types.iter().copied().take(MAX_NAMED_TYPES)).join(", ");

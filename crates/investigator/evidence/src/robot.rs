@@ -47,7 +47,7 @@ pub(crate) struct BranchIndex {
     pub citations: SpillVec<IndexedCitation>,
     /// Matching entries that have subjects.
     pub with_subjects: SpillVec<u32>,
-    /// Retained entries that are not certainly after the window.
+    /// Retained entries that are not certainly after the window, or after a departure in it.
     pub retained: SpillVec<u32>,
 }
 
@@ -358,6 +358,9 @@ impl DecodedRobot {
         let mut index =
             BranchIndex { is_matching: SpillVec::with_capacity(branch.entries.len()), ..BranchIndex::default() };
         index.lengths.reserve_exact(branch.entries.len());
+        // What a robot records after it has left was never in force in the site.
+        let last_window = windows.last().filter(|_| header.version >= BundleVersion::V3);
+        let last_window = last_window.copied().unwrap_or(header.selection.window());
         for (entry_index, (location, time)) in (0..).zip(branch.locations.iter().zip(&branch.timeline.times)) {
             let entry = self.get_entry(*location);
             let event_interval = branch.get_event_time(entry_index as usize).interval;
@@ -374,7 +377,7 @@ impl DecodedRobot {
             if is_matching && entry.subjects().len() > 0 {
                 index.with_subjects.push(entry_index);
             }
-            if entry.header().flags.retained && !time.interval.is_after(header.selection.window()) {
+            if entry.header().flags.retained && !time.interval.is_after(last_window) {
                 index.retained.push(entry_index);
             }
         }

@@ -5,10 +5,18 @@ use cbb_format::system::{ChainHead, SystemEvent};
 use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, StreamClass};
 
 use crate::chain::Branch;
-use crate::{BundleVersion, ChainRecord, DecodedRobot, EvidenceHeader, Reason};
+use crate::{BundleVersion, ChainRecord, DecodedRobot, EvidenceHeader, Reason, RobotRecord};
 
 /// A bound on the error of the time of an enrolment.
 const REGISTRATION_ERROR_NS: i64 = NANOSECONDS_PER_SECOND;
+
+impl RobotRecord {
+    /// Returns each of `enrolled_chains`, with the lower bound that its enrolment gives for its start.
+    pub fn iter_enrolment_bounds(&self) -> impl Iterator<Item = (ChainId, i64)> {
+        let chains = self.chains.iter().filter(|chain| self.enrolled_chains.contains(&chain.id));
+        chains.map(|chain| (chain.id, chain.registered_at.saturating_sub(REGISTRATION_ERROR_NS)))
+    }
+}
 
 impl DecodedRobot {
     /// Returns the chains in the order in which they replace each other. Chains that are uploaded together can be
@@ -51,8 +59,7 @@ impl DecodedRobot {
         if header.version < BundleVersion::V3 || index == 0 {
             return ChainStart::UNKNOWN;
         }
-        if self.record.enrolled_chains.contains(&chain) {
-            let time = self.ordered_chains[index].registered_at.saturating_sub(REGISTRATION_ERROR_NS);
+        if let Some((_, time)) = self.record.iter_enrolment_bounds().find(|(id, _)| *id == chain) {
             // After a restore, a robot that has run can be enrolled again.
             let segments = self.segments.iter().filter(|loaded| loaded.segment.chain == chain);
             let has_run = segments.flat_map(|loaded| &loaded.anchors).any(|anchor| anchor.node_time.latest < time);

@@ -13,6 +13,7 @@ use cbb_storage::{BlockSummary, SearchInterrupt, Store, StoreError, StreamIndex,
 use futures::{StreamExt, TryStreamExt};
 
 use crate::expiry::WindowExpiry;
+use crate::later_chains::{find_later_start, is_later_chain_needed};
 use crate::messages::{ChainNeed, IndexLookup, Need, RobotNeed, Scope, StreamLookup, StreamSearch};
 use crate::pose_search::PoseSearch;
 use crate::presence_proof::{FetchedSeal, LookupInterrupt, PresenceProof};
@@ -54,6 +55,8 @@ struct Subject {
     /// Whether another replica searches the window.
     is_delegated: bool,
     status: StreamStatus,
+    /// The result of [`find_later_start`].
+    later_start: Option<i64>,
     fetched_seals: Vec<FetchedSeal>,
 }
 
@@ -89,13 +92,22 @@ impl Service {
             if let Need::Entries(chains) = &mut robot.need {
                 chains.iter_mut().for_each(|need| add_links_to_trunk(need, &statuses));
             }
-            for status in statuses {
+            let later_starts =
+                Vec::from_iter(statuses.iter().map(|status| find_later_start(&robot, status, &statuses)));
+            for (status, later_start) in statuses.into_iter().zip(later_starts) {
                 if is_long && !matches!(robot.need, Need::Bystander | Need::Entries(_) | Need::Ranges) {
                     let entry_count = skip_unreadable(self.count_entries(&status, scope.window).await)?;
                     check_entry_count(entry_count.unwrap_or(0), scope)?;
                 }
                 let (robot, is_delegated) = (robot.clone(), robot.lookup_node.is_some_and(|node| node != self.node));
-                subjects.push(Subject { robot_index, robot, is_delegated, status, fetched_seals: Vec::new() });
+                subjects.push(Subject {
+                    robot_index,
+                    robot,
+                    is_delegated,
+                    status,
+                    later_start,
+                    fetched_seals: Vec::new(),
+                });
             }
         }
         let mut entry_count = 0;
@@ -287,6 +299,11 @@ fn look_up_stream(
     subject: &Subject,
 ) -> Result<Outcome, LookupInterrupt> {
     let (Subject { robot, status, .. }, LookupContext { scope, caches, attached_bytes }) = (subject, context);
+    if let Some(start) = subject.later_start
+        && !is_later_chain_needed(index, scope, robot, start)?
+    {
+        return Ok(Outcome::Irrelevant);
+    }
     let found = match &robot.need {
         Need::Entries(chains) => {
             let need = chains.iter().find(|need| need.chain == status.key.chain);
@@ -494,7 +511,8 @@ fn look_up_window(
         ..search
     };
     if needs_window {
-        add_retained(index, &mut search, start)?;
+        let pose_block = planner.neighbours.previous.or(run.iter().copied().find(|it| it.bounds.is_some()));
+        add_retained(index, &mut search, start, pose_block.map(|it| it.range.sequences.first))?;
         crate::expired_holes::add_later_tombstones(index, &mut search)?;
     }
     Ok(Some(search))

@@ -37,6 +37,7 @@ mod hedge;
 mod holders;
 mod index_lookup;
 mod irregularities;
+mod later_chains;
 mod loader;
 mod lost_ranges;
 mod messages;

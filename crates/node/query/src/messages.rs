@@ -132,6 +132,8 @@ pub(crate) struct RobotNeed {
     pub(crate) left_at: i64,
     /// Whether its chains can have been registered out of order, which their genesis entries show.
     pub(crate) needs_genesis: bool,
+    /// The chains that were enrolled after the window, each with the bound that this gives for its start.
+    pub(crate) later_chains: Vec<(ChainId, i64)>,
     pub(crate) need: Need,
     pub(crate) revocations: Revocations,
     /// The replica that attaches records. Every other one leaves a window to it, unless it expects to hold more of that.
@@ -174,10 +176,12 @@ pub(crate) struct StreamSearch {
     pub(crate) undated: SequenceSet,
     /// The last entry of the records that were left out of `needed` for the limit on retained entries.
     pub(crate) last_omitted_retained: Option<u64>,
-    /// The sequences from the oldest retained entry to the window.
+    /// The sequences from the oldest retained entry, or from an earlier last pose, to the window.
     pub(crate) retained_span: Option<SequenceRange>,
     /// The start of the last record in that span that has an overflow.
     pub(crate) last_overflow: Option<u64>,
+    /// The start of the last record in that span that has a recovery.
+    pub(crate) last_recovery: Option<u64>,
     /// The archived ranges that the search needed and could not read, and whether each has retained entries.
     pub(crate) unreadable: Vec<(SequenceRange, bool)>,
     /// Whether entries that can declare a loss in the window are unreadable or lost.

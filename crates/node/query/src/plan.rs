@@ -50,6 +50,8 @@ pub(crate) struct Omissions {
     last_retained: BTreeMap<ChainId, u64>,
     /// For each chain, [`StreamViews::find_last_hole`] or 0, and [`StreamViews::find_last_discontinuity`].
     discontinuities: BTreeMap<ChainId, (u64, u64)>,
+    /// For some of those chains, the start of the last record with a recovery.
+    recoveries: BTreeMap<ChainId, u64>,
     /// The entries that the archive did not serve, and whether each range has retained ones.
     unreadable: Vec<(DefectRecord, bool)>,
     /// The arguments of [`WindowExpiry::add_to_record`].
@@ -80,6 +82,8 @@ impl Omissions {
         // The holes of another class are sealed entries.
         let discontinuity = views.find_last_discontinuity().map(|last| (views.find_last_hole().unwrap_or(0), last));
         self.discontinuities.extend(discontinuity.filter(|_| class == StreamClass::Sealed).map(|it| (chain, it)));
+        let recovery = views.iter_searches().filter_map(|search| search.last_recovery).max();
+        self.recoveries.extend(recovery.filter(|_| class == StreamClass::Sealed).map(|it| (chain, it)));
         let undated: SequenceSet = views.iter_searches().flat_map(|view| view.undated.get_ranges()).copied().collect();
         self.undated.extend(undated.get_ranges().iter().map(|range| DefectRecord {
             chain,
@@ -128,8 +132,10 @@ impl Omissions {
             add_finding(FindingKind::RetainedLimit, chain, first, last, detail);
         }
         for (&chain, &(hole, sequence)) in &self.discontinuities {
-            let detail = format!("retained entries before sequence={sequence} may have been replaced");
-            add_finding(FindingKind::RetainedUnconfirmed, chain, hole, sequence, detail);
+            evidence.findings.push(FindingRecord::from_discontinuity(&evidence.record.name, chain, hole, sequence));
+        }
+        for (&chain, &sequence) in &self.recoveries {
+            evidence.findings.push(FindingRecord::from_recovery(&evidence.record.name, chain, sequence));
         }
     }
 
@@ -217,6 +223,7 @@ impl RobotPlan {
         self.omissions.undated.extend(later.omissions.undated);
         self.omissions.last_retained.extend(later.omissions.last_retained);
         self.omissions.discontinuities.extend(later.omissions.discontinuities);
+        self.omissions.recoveries.extend(later.omissions.recoveries);
         self.omissions.unreadable.extend(later.omissions.unreadable);
         self.omissions.expiries.extend(later.omissions.expiries);
         self.is_available &= later.is_available;

@@ -11,11 +11,12 @@ use crate::messages::StreamSearch;
 const MAX_RETAINED_RECORDS: usize = 4096;
 
 /// Adds the records before `start` that hold the latest retained entry of some type and source, and the
-/// last overflow or recovery that follows any of them.
+/// last overflow and recovery that follow any of them or `pose_sequence`.
 pub(crate) fn add_retained(
     index: &StreamIndex<'_>,
     search: &mut StreamSearch,
     start: u64,
+    pose_sequence: Option<u64>,
 ) -> Result<(), SearchInterrupt> {
     let list_records = |block: &BlockSummary, end: u64| {
         let records = index.split_block(block).unwrap_or_else(|| vec![Summary::clone(block)]);
@@ -37,7 +38,9 @@ pub(crate) fn add_retained(
     search.last_omitted_retained = ranges.get(MAX_RETAINED_RECORDS).map(|range| range.last);
     ranges.truncate(MAX_RETAINED_RECORDS);
     let ranges = SequenceSet::from(ranges);
-    let Some(since_oldest) = ranges.get_ranges().first().map(|range| SequenceRange::new(range.first, start - 1)) else {
+    let oldest = ranges.get_ranges().first().map(|range| range.first).into_iter().chain(pose_sequence).min();
+    let Some(since_oldest) = oldest.filter(|&first| first < start).map(|first| SequenceRange::new(first, start - 1))
+    else {
         return Ok(());
     };
     let anchors = index.find_anchors(ranges.get_ranges())?;
@@ -52,12 +55,19 @@ pub(crate) fn add_retained(
                 && (summary.types.contains(&overflow_type) || cbb_format::loss::is_declared(summary)))
     };
     search.retained_span = Some(since_oldest);
-    let mut unsearched = Some(since_oldest);
-    // The first block can have its overflow after `start`.
-    while let Some(block) = unsearched.map(|it| index.find_last_block(it, has_overflow)).transpose()?.flatten() {
-        search.last_overflow = list_records(&block, start).find(has_overflow).map(|it| it.range.sequences.first);
-        let end = block.range.sequences.first.checked_sub(1).filter(|_| search.last_overflow.is_none());
-        unsearched = end.and_then(|end| since_oldest.intersect(&SequenceRange::new(0, end)));
+    let find_last_record = |predicate: &dyn Fn(&Summary) -> bool| {
+        let (mut unsearched, mut sequence) = (Some(since_oldest), None);
+        // The first block can have its match after `start`.
+        while let Some(block) = unsearched.map(|it| index.find_last_block(it, predicate)).transpose()?.flatten() {
+            sequence = list_records(&block, start).find(predicate).map(|it| it.range.sequences.first);
+            let end = block.range.sequences.first.checked_sub(1).filter(|_| sequence.is_none());
+            unsearched = end.and_then(|end| since_oldest.intersect(&SequenceRange::new(0, end)));
+        }
+        Ok::<_, SearchInterrupt>(sequence)
+    };
+    search.last_overflow = find_last_record(&has_overflow)?;
+    if search.last_overflow.is_some() && !ranges.is_empty() {
+        search.last_recovery = find_last_record(&|summary| summary.has_type(cbb_format::system::RECOVERY))?;
     }
     Ok(())
 }

@@ -64,9 +64,40 @@ async fn state_is_unknown_after_a_crash_until_it_is_stated_again() {
         assert_eq!(answer["elsewhere"], json!(["healthy", "new-pose", "new-zone"]));
         assert_eq!(answer["unlocated"], json!(["lost-pose", "lost-zone"]));
         assert_eq!(list_field(&answer["findings"], "robot"), ["lost-pose", "lost-zone"]);
+        assert_eq!(answer["last_poses"], json!([]));
         assert_eq!(list_field(&answer["findings"], "kind"), ["retained_unconfirmed"; 2]);
         let events = crate::robot_session::list_events(&answer);
         assert_eq!(Vec::from_iter(events.iter().map(|it| [&it["type"], &it["zone"]])), [["collision", "aisle"]]);
+    }
+}
+
+#[tokio::test]
+async fn last_pose_outlasts_only_a_clean_restart() {
+    let robots = ["crashed", "healthy", "repeated"];
+    let cluster = start_with_robots("", &robots).await;
+    let event = json!({"type": "park", "pose": {"x": 25, "y": 0, "heading": 0}});
+    for robot in robots {
+        let mut agent = RunningAgent::start(&cluster, robot, "");
+        agent.save_event(event.clone()).await;
+        if robot == "healthy" {
+            agent.finish().await
+        } else {
+            agent.kill().await
+        }
+        record_event(&cluster, robot, if robot == "repeated" { event.clone() } else { json!({"type": "start"}) }).await;
+    }
+    // The first window's records include the restart, and the second's do not.
+    for run_count in [0, 4] {
+        for _ in 0..run_count {
+            close_window(&cluster, Timestamp::now(), &robots).await;
+        }
+        wait_for_event_age(&cluster, "--include-system", 1).await;
+        let window = close_window(&cluster, Timestamp::now(), &robots).await;
+        cluster.run(&format!("export {window} --output incident.cbb")).await.assert_success();
+        for source in [&window, OFFLINE] {
+            let answer = run_query(&cluster, source).await;
+            assert_eq!(list_field(&answer["last_poses"], "robot"), ["healthy", "repeated"], "{source}");
+        }
     }
 }
 

@@ -1,11 +1,12 @@
 //! Removes the entries of other sites that were read only because they share a record or a run with needed ones.
 
-use cbb_format::{FormatError, SequenceRange};
+use cbb_causality::{EntryKind, Window};
+use cbb_format::{FormatError, SequenceRange, system};
 
 use super::rebatch::slice_segment;
 use crate::chain::{Branch, find_entry};
 use crate::segment::LoadedSegment;
-use crate::{DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment, SiteScope};
+use crate::{DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment, FindingRecord, SiteScope};
 
 impl DecodedRobot {
     /// Removes the entries outside `scope` at the start of each segment, unless the answer needs them. A bundle has the
@@ -14,8 +15,24 @@ impl DecodedRobot {
         if self.coverage.is_none() || self.presence.is_some() || !scope.excludes_any_entry(self) {
             return Ok(());
         }
+        for is_fallback in [false, true] {
+            let mark_needed = |branch| self.mark_needed_entries(header, scope, branch, is_fallback);
+            let mut trimmed = self.trim_segments(header, &Vec::from_iter(self.branches.iter().map(mark_needed)))?;
+            if trimmed.has_verdicts_of(self) {
+                trimmed.state_removed_losses(self, header.selection.window());
+                *self = trimmed;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns a copy whose segments start at their first entry that `is_needed`, by branch and index.
+    fn trim_segments(&self, header: &EvidenceHeader, is_needed: &[Vec<bool>]) -> Result<Self, EvidenceError> {
         let trim = |loaded: &LoadedSegment| {
-            let row = (0..loaded.decoded.get_entry_count()).find(|&row| self.is_needed(header, scope, loaded, row))?;
+            let row = (0..loaded.decoded.get_entry_count()).find(|&row| {
+                self.find_target(&loaded.decoded.get_token(row)).is_none_or(|it| is_needed[it.branch][it.index])
+            })?;
             Some(remove_rows_before(loaded, row))
         };
         let segments = self.segments.iter().filter_map(trim).collect::<Result<_, _>>();
@@ -24,23 +41,57 @@ impl DecodedRobot {
         let mut trimmed = self.clone();
         trimmed.segments = Default::default();
         trimmed.add_segments(header, segments)?;
-        if trimmed.has_verdicts_of(self) {
-            *self = trimmed;
-        }
-        Ok(())
+        Ok(trimmed)
     }
 
-    fn is_needed(&self, header: &EvidenceHeader, scope: &SiteScope, loaded: &LoadedSegment, row: usize) -> bool {
-        let (token, window) = (loaded.decoded.get_token(row), header.selection.window());
-        find_entry(&self.branches, &self.segments, token.chain, token.sequence, token.hash).is_none_or(|position| {
-            let (times, index) = (&self.branches[position.branch].timeline.times, position.index);
+    /// Returns whether the answer needs each entry of `branch`. The next anchor after a needed entry is needed
+    /// inside the window, and with `is_fallback` also outside it, as is each declaration of a loss.
+    fn mark_needed_entries(
+        &self,
+        header: &EvidenceHeader,
+        scope: &SiteScope,
+        branch: &Branch,
+        is_fallback: bool,
+    ) -> Vec<bool> {
+        let (window, times) = (header.selection.window(), &branch.timeline.times);
+        let parts = scope.list_windows(&self.record, window).into_iter();
+        let scoped_window = parts.reduce(|first, last| Window { to: last.to, ..first }).unwrap_or(window);
+        let mut awaits_anchor = false;
+        let mark_entry = |index: usize| {
+            let (entry, time) = (self.get_entry(branch.locations[index]), times[index].interval);
             let is_beyond_brackets = times.get(index + 1).is_some_and(|next| next.interval.is_before(window))
-                || times[..index].last().is_some_and(|previous| previous.interval.is_after(window));
-            !is_beyond_brackets
-                || token.sequence == 0
-                || (loaded.decoded.get_header(row).flags.retained && !times[index].interval.is_after(window))
-                || scope.overlaps(&self.record, self.branches[position.branch].get_event_time(index).interval)
-        })
+                || times[..index].last().is_some_and(|previous| previous.interval.is_after(scoped_window));
+            let can_reach =
+                |age_ms: u32| time.earliest.saturating_sub(i64::from(age_ms) * 1_000_000) <= scoped_window.to;
+            let is_needed = !is_beyond_brackets
+                || entry.header().sequence == 0
+                || (entry.header().flags.retained && !time.is_after(scoped_window))
+                || matches!(branch.entries[index].kind, EntryKind::Loss { age_ms } if is_fallback || can_reach(age_ms))
+                || scope.overlaps(&self.record, branch.get_event_time(index).interval);
+            let is_dating = awaits_anchor
+                && [system::CLOCK, system::ANCHOR].contains(&entry.event_type())
+                && (is_fallback || time.overlaps(window));
+            awaits_anchor = (awaits_anchor || is_needed) && entry.event_type() != system::ANCHOR;
+            is_needed || is_dating
+        };
+        (0..branch.entries.len()).map(mark_entry).collect()
+    }
+
+    /// States each last overflow or recovery before `window` that only `original` has. Earlier retained entries stay unconfirmed.
+    fn state_removed_losses(&mut self, original: &Self, window: Window) {
+        for branch in &original.branches {
+            let entries = &branch.entries[..branch.count_entries_before(window)];
+            let find_removed = |predicate: fn(EntryKind) -> bool| {
+                let index = entries.iter().rposition(|entry| predicate(entry.kind))?;
+                let token = original.get_token(branch.locations[index]);
+                self.find_target(&token).is_none().then_some(token.sequence)
+            };
+            let (name, chain) = (&original.record.name, branch.chain);
+            let loss = find_removed(EntryKind::follows_lost_events);
+            let recovery = find_removed(|kind| kind == EntryKind::Recovery);
+            self.findings.extend(loss.map(|sequence| FindingRecord::from_discontinuity(name, chain, 0, sequence)));
+            self.findings.extend(recovery.map(|sequence| FindingRecord::from_recovery(name, chain, sequence)));
+        }
     }
 
     /// Returns whether the coverage, the location and the basis of each entry's time are those of `original`.

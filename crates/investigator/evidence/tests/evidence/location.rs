@@ -234,6 +234,44 @@ fn seals_alone_decide_for_a_block_with_the_first_entries_of_a_boot() {
 }
 
 #[test]
+fn index_excludes_a_restarted_robot_only_if_its_entries_do() {
+    let header = evaluate_all(&[], select_disc()).get_header().clone();
+    let (window, policy, regions) =
+        (header.selection.window(), ClockPolicy::new(0, START), header.get_area().list_regions());
+    for has_crashed in [false, true] {
+        let robot = create_robot("cart", |robot| {
+            record_reports(robot, &[(1000, None, Some(50))], &[]);
+            if !has_crashed {
+                robot.shut_down(at(2000));
+            }
+            robot.boot(at(9000));
+            if has_crashed {
+                robot.record(at(9000), Input::new(cbb_format::system::RECOVERY));
+            }
+            robot.anchor(at(9100));
+            record_reports(robot, &[(15_000, None, Some(50))], &[]);
+        });
+        let summaries = Vec::from_iter(robot.segments.iter().map(summarize));
+        let summaries = Vec::from_iter(&summaries);
+        let narrowed = narrow_window(&summaries, window, &policy);
+        let previous = Some(summaries[narrowed.bracketed.start - 1]);
+        let planner = PresencePlanner {
+            summaries: &summaries,
+            narrowed: &narrowed,
+            window,
+            policy: &policy,
+            regions: &regions,
+            neighbours: PoseNeighbours { previous, is_previous_linked: true, ..PoseNeighbours::default() },
+            min_attested_entries: 0,
+            needs_proof: false,
+        };
+        let record = planner.find_record(|sequence| read_seal(&robot, sequence).ok_or(())).unwrap();
+        let is_elsewhere = !evaluate_all(&[robot], select_disc()).get_summary().elsewhere.is_empty();
+        assert_eq!([record.is_some(), is_elsewhere], [!has_crashed; 2]);
+    }
+}
+
+#[test]
 fn version_1_bundle_proves_no_absence() {
     let bundle = verify(include_bytes!("../../../../../test-vectors/bundles-version-1/zone.cbb"), 0).unwrap();
     let (summary, report) = (bundle.answer.get_summary(), bundle.create_report());

@@ -166,14 +166,18 @@ fn bridge_is_elsewhere_only_if_the_next_pose_of_each_vehicle_is_known() {
     assert_eq!(answer.get_summary().unlocated, ["late", "omitted"]);
 }
 
+fn add_departure(robot: &mut Robot, time: i64) {
+    let stays = [(SITE, START, Some(time)), ("south", time, None)];
+    robot.record.placements = stays.map(|(site, from, to)| Placement { site: site.into(), from, to }).into();
+}
+
 /// A vehicle of each bridge has a pose before the window. The bridge moves to another site at 18 s.
 fn evaluate_departed_bridges() -> Answer {
     let create = |(name, next_time): (_, Option<i64>)| {
         create_robot(name, |robot| {
             record_reports(robot, &[(9000, None, Some(-30)), (15_000, None, None)], &["vehicle"]);
             record_reports(robot, next_time.map(|time| (time, None, Some(-40))).as_slice(), &["vehicle"]);
-            let stays = [(SITE, START, Some(at(18_000))), ("south", at(18_000), None)];
-            robot.record.placements = stays.map(|(site, from, to)| Placement { site: site.into(), from, to }).into();
+            add_departure(robot, at(18_000));
         })
     };
     let cases = [("after-move", Some(20_000)), ("before-move", Some(16_000)), ("omitted", None)];
@@ -185,6 +189,22 @@ fn location_of_a_bridge_depends_on_no_entry_after_its_departure() {
     let answer = evaluate_departed_bridges();
     assert_eq!(answer.get_summary().elsewhere, ["before-move"]);
     assert_eq!(answer.get_summary().unlocated, ["after-move", "omitted"]);
+}
+
+/// The robot has retained entries at 9 s and 13 s, and moves to another site at 12 s.
+fn evaluate_departure_in_window() -> Answer {
+    let robot = create_robot("cart", |robot| {
+        for (time, event_type) in [(9000, "north-limit"), (13_000, "south-limit")] {
+            robot.record(at(time), Input { is_retained: true, ..Input::new(event_type) });
+        }
+        add_departure(robot, at(12_000));
+    });
+    evaluate_all(&[robot], select(10_000, 14_000))
+}
+
+#[test]
+fn retained_context_ends_at_a_departure() {
+    assert_eq!(Vec::from_iter(evaluate_departure_in_window().events().map(|it| it.event_type())), ["north-limit"]);
 }
 
 /// Each robot is enrolled again at 29 s, on a monotonic clock that started at 0 s, and declares a loss at 31 s.
@@ -256,6 +276,7 @@ impl Suite {
             ("crossed-fork-1", "The same fork, crossed by the other branch", evaluate_crossed_fork(1)),
             ("next-vehicle-poses", "Vehicles whose next pose is late or omitted", evaluate_next_vehicle_poses()),
             ("departed-bridges", "Bridges that move to another site after the window", evaluate_departed_bridges()),
+            ("departure-in-window", "A retained entry from after a move", evaluate_departure_in_window()),
             ("late-vehicles", "Vehicles in and after the window", evaluate_late_vehicles()),
         ] {
             self.accept(name, description, 0, export_answer(&answer, Redaction::default(), &LogProofs::default()));

@@ -1,0 +1,169 @@
+//! What an export has of a robot's other sites, and of chains that were enrolled after its window.
+
+use serde_json::json;
+
+use super::*;
+use crate::harness::{list_field, wait_until};
+use crate::history::wait_until_logged;
+use crate::robot_session::{RunningAgent, run_query};
+
+/// Starts a cluster with `cart` in `site`, and with a user of `plant` alone.
+async fn start_two_sites(site: &str) -> TestCluster {
+    let cluster = TestCluster::start().await;
+    cluster.run("site create yard").await.assert_success();
+    cluster.run(&format!("robot enroll cart --site {site} --robot-dir cart")).await.assert_success();
+    cluster.run("token create reader --role investigator --site plant --output plant.toml").await.assert_success();
+    cluster
+}
+
+/// Waits until no interval of an earlier entry or registration overlaps that of a later one.
+async fn separate_intervals() {
+    let end = Timestamp::now() + jiff::SignedDuration::from_secs(2);
+    wait_until("the intervals have ended", async || (Timestamp::now() > end).then_some(())).await;
+}
+
+async fn move_cart(cluster: &TestCluster, site: &str) {
+    separate_intervals().await;
+    cluster.run(&format!("robot move cart --site {site}")).await.assert_success();
+    separate_intervals().await;
+}
+
+async fn replace_cart(cluster: &TestCluster, site: &str) {
+    std::fs::remove_dir_all(cluster.get_path("cart")).unwrap();
+    cluster.run(&format!("robot enroll cart --site {site} --robot-dir cart --replace")).await.assert_success();
+}
+
+/// Exports `selection` as the user of `plant`, and returns the types of all entries in the bundle.
+async fn export_scoped_types(cluster: &TestCluster, selection: &str) -> BTreeSet<String> {
+    cluster.run(&format!("export {selection} --output incident.cbb --config plant.toml")).await.assert_success();
+    list_bundle_entries(cluster, |event| event.event_type().to_owned())
+}
+
+fn create_pose_event(event_type: &str, x: i32) -> Value {
+    json!({"type": event_type, "pose": {"x": x, "y": 0, "heading": 0}})
+}
+
+#[tokio::test]
+async fn scoped_bundle_lacks_a_chain_that_was_enrolled_at_the_next_site() {
+    let cluster = start_two_sites("plant").await;
+    record_event(&cluster, "cart", create_pose_event("park", 0)).await;
+    let window = close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    move_cart(&cluster, "yard").await;
+    replace_cart(&cluster, "yard").await;
+    record_with(&cluster, "cart", "--offline", &[create_pose_event("yard_collision", 0)]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    for area in ["", "--near 0,0,2"] {
+        let types = export_scoped_types(&cluster, &format!("{window} {area}")).await;
+        assert!(types.contains("park") && !types.contains("yard_collision"), "{types:?}");
+        assert_eq!(run_query(&cluster, OFFLINE).await["covered"], json!(["cart"]));
+    }
+}
+
+#[tokio::test]
+async fn later_chain_is_read_only_for_its_first_pose_or_a_declared_loss() {
+    let cluster = start_two_sites("plant").await;
+    record_event(&cluster, "cart", create_pose_event("park", -30)).await;
+    let (start, window) = (Timestamp::now(), close_window(&cluster, Timestamp::now(), &["cart"]).await);
+    separate_intervals().await;
+    replace_cart(&cluster, "plant").await;
+    record_event(&cluster, "cart", create_pose_event("drive", 30)).await;
+    // Witnesses can have seen that chain late, or not yet.
+    cluster.run(&format!("export {window} --output incident.cbb")).await.assert_success();
+    assert_eq!(list_bundle_entries(&cluster, |event| event.chain().to_string()).len(), 1);
+    let answer = run_query(&cluster, &format!("{window} --near 0,0,2")).await;
+    assert_eq!(json!([answer["covered"], answer["selected"], answer["unlocated"]]), json!([["cart"], ["cart"], []]));
+
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "start"})).await;
+    let age_ms = Timestamp::now().duration_since(start).as_millis() as u64 + 10_000;
+    agent.send_request(json!({"command": "report_dropped_events", "event_count": 1, "age_ms": age_ms})).await;
+    agent.finish().await;
+    assert_eq!(list_reasons(&run_query(&cluster, &window).await), ["cart overflow"]);
+}
+
+#[tokio::test]
+async fn scoped_bundle_has_only_the_anchor_that_dates_its_bracket_at_the_next_site() {
+    let cluster = start_two_sites("plant").await;
+    record_event(&cluster, "cart", json!({"type": "park"})).await;
+    let window = crate::robot_session::select_since(Timestamp::now());
+    move_cart(&cluster, "yard").await;
+    // The log's leaf of the first anchor then ends before the collisions.
+    wait_until_logged(&cluster, &close_window(&cluster, Timestamp::UNIX_EPOCH, &["cart"]).await).await;
+    record_with(&cluster, "cart", "", &vec![json!({"type": "yard_collision"}); 5000]).await;
+    let types = export_scoped_types(&cluster, &window).await;
+    assert!(!types.contains("yard_collision"), "{types:?}");
+    assert_eq!(run_query(&cluster, OFFLINE).await["covered"], json!(["cart"]));
+}
+
+#[tokio::test]
+async fn retained_value_is_unconfirmed_after_a_crash_at_the_previous_site() {
+    let cluster = start_two_sites("yard").await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "speed_limit", "retained": true})).await;
+    agent.kill().await;
+    // One segment of backlog has both the recovery and the start of the window.
+    let mut agent = RunningAgent::start(&cluster, "cart", "--offline");
+    agent.send_request(json!({"type": "leave"})).await;
+    move_cart(&cluster, "plant").await;
+    let start = Timestamp::now();
+    agent.send_request(json!({"type": "arrive"})).await;
+    agent.finish().await;
+    let window = close_window(&cluster, start, &["cart"]).await;
+    assert!(!export_scoped_types(&cluster, &window).await.contains("leave"));
+    for source in [&window, &format!("{window} --config plant.toml"), OFFLINE] {
+        let answer = run_query(&cluster, source).await;
+        assert_eq!(list_field(&answer["findings"], "kind"), ["retained_unconfirmed"], "{source}");
+    }
+}
+
+#[tokio::test]
+async fn retained_entry_of_the_next_site_is_no_context() {
+    let (cluster, start) = (start_two_sites("plant").await, Timestamp::now());
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "speed_limit", "retained": true})).await;
+    move_cart(&cluster, "yard").await;
+    agent.save_event(json!({"type": "yard_limit", "retained": true})).await;
+    agent.finish().await;
+    let window = close_window(&cluster, start, &["cart"]).await;
+    export_scoped_types(&cluster, &window).await;
+    for source in [&window, &format!("{window} --config plant.toml"), OFFLINE] {
+        assert_eq!(list_types(&run_query(&cluster, source).await["events"]), ["speed_limit"], "{source}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the bundle has a zone of the other site")]
+async fn known_issue_scoped_bundle_has_the_last_zone_of_the_previous_site() {
+    let cluster = start_two_sites("yard").await;
+    record_event(&cluster, "cart", json!({"type": "park", "zone": "yard-cell"})).await;
+    move_cart(&cluster, "plant").await;
+    let start = Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "collision"})).await;
+    export_scoped_types(&cluster, &close_window(&cluster, start, &["cart"]).await).await;
+    let zones = list_bundle_entries(&cluster, |event| event.zone().unwrap_or_default().to_owned());
+    assert!(!zones.contains("yard-cell"), "the bundle has a zone of the other site");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the bundle has a header of the other site")]
+async fn known_issue_scoped_bundle_has_all_headers_of_a_segment_that_spans_a_departure() {
+    use crate::ingest::raw_robot::{RawRobot, upload_ranges};
+    let cluster = start_two_sites("yard").await;
+    let (mut robot, start) = (RawRobot::enroll(&cluster, "tug").await, Timestamp::now());
+    let mut connection = robot.connect(0).await;
+    let anchor = wait_until("the node has a confirmed time", async || connection.fetch_anchor(0).await).await;
+    let anchor = cbb_format::system::SystemEvent::Anchor(anchor);
+    let anchored_at = std::time::Instant::now();
+    robot.record(anchor.get_type(), &anchor.encode(), |header| (header.boot, header.monotonic_time) = (2, 0));
+    robot.record("leave", b"", |_| {});
+    cluster.run("robot move tug --site yard").await.assert_success();
+    separate_intervals().await;
+    for event_type in ["arrive", "yard_collision"] {
+        robot.record(event_type, b"", |header| header.monotonic_time = anchored_at.elapsed().as_nanos() as u64);
+    }
+    // An earlier release merges backlog of any duration into one segment with one seal.
+    upload_ranges(&robot, &[(2, 2), (3, 6)]).await;
+    let types = export_scoped_types(&cluster, &crate::robot_session::select_since(start)).await;
+    assert!(types.contains("leave"), "{types:?}");
+    assert!(!types.contains("yard_collision"), "the bundle has a header of the other site");
+}

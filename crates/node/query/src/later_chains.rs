@@ -1,0 +1,47 @@
+//! Decides whether a window needs a chain that was enrolled after it.
+//!
+//! Such a chain can be of another site, and witnesses can have seen it late or not yet.
+
+use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, StreamClass, Summary, loss};
+use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
+
+use crate::messages::{Need, RobotNeed, Scope};
+
+/// Exceeds what an evaluation adds to the age of a declared loss, apart from the drift.
+const LOSS_MARGIN_NS: u64 = NANOSECONDS_PER_SECOND as u64;
+/// One part in this many exceeds the drift bound.
+const DRIFT_DIVISOR: u64 = 1000;
+
+/// Returns the start of the chain of `status`, if it was enrolled after the window and has no other stream in `statuses`.
+/// A salvaged or revoked stream is dated and ordered by its sealed one.
+pub(crate) fn find_later_start(robot: &RobotNeed, status: &StreamStatus, statuses: &[StreamStatus]) -> Option<i64> {
+    let &(chain, start) = robot.later_chains.iter().find(|(chain, _)| *chain == status.key.chain)?;
+    let is_sealed = statuses.iter().all(|it| it.key.chain != chain || it.key.class == StreamClass::Sealed);
+    (is_sealed && matches!(robot.need, Need::Window { .. } | Need::ProvenWindow)).then_some(start)
+}
+
+/// Returns whether the chain of `index`, which was enrolled after the window at `start`, can change the answer.
+pub(crate) fn is_later_chain_needed(
+    index: &StreamIndex<'_>,
+    scope: &Scope,
+    robot: &RobotNeed,
+    start: i64,
+) -> Result<bool, SearchInterrupt> {
+    let has_block = |predicate: &dyn Fn(&Summary) -> bool| {
+        index.find_first_block(SequenceRange::ALL, predicate).map(|block| block.is_some())
+    };
+    // After a restore, a robot that has run can be enrolled again.
+    let first_blocks =
+        index.collect_blocks(&index.find_proven_ranges(scope.window.get_min_receipt(), scope.window.to)?, |_| true)?;
+    let has_run = first_blocks
+        .iter()
+        .any(|block| block.received_at < start || block.anchors.iter().any(|anchor| anchor.node_time.latest < start));
+    let distance_ns = start.abs_diff(scope.window.to);
+    let min_age_ns = distance_ns.saturating_sub(LOSS_MARGIN_NS + distance_ns / DRIFT_DIVISOR);
+    // The line to its first pose can meet the area.
+    let needs_pose = start <= robot.left_at && (!scope.zones.is_empty() || scope.circle.is_some());
+    Ok(has_run
+        || !robot.lost_declarations.is_empty()
+        || has_block(&|it| loss::get_max_declared_age_ns(it) > min_age_ns)?
+        || (needs_pose && has_block(&|it| it.bounds.is_some())?))
+}
