@@ -9,14 +9,19 @@ took every input for new after a reboot, so the messages until the relay's start
 
 **Fix.** In both verifiers, a loss that starts before its run, at a positive monotonic time, reaches back only to that time, less
 0.5 s. The agent declares each known input from the start of the new clock. That is the time 1 ms, because 0 stands for any
-earlier time too. A directory can also move to a machine with a long uptime, so the loss is no older than `inputs.json` by the wall
-clock, unless that clock is behind the file.
+earlier time too. The entry also states how many boots have read that clock, and the loss
+precedes no entry of an earlier one.
+
+That count came from an independent test of this fix, by a model. Without it, an unanchored boot uncovered the end of the previous run. It
+replaces a limit by the wall clock, for a directory that moves to a machine with a long uptime, which a resumed wall clock made too short.
 
 Rejected: dating the boot entry at the clock's start. After such a move its interval would be false.
 
 **Cost.** Each boot of a robot with a relay has one `overflow`, which clears the zone and ends the retained values from before
-it, as a restart of the relay does. If that boot never gets an anchor, the span has all the downtime, and as much of the previous
-run as the agent took to start. A boot in which the relay never opens its input is covered, like any time after `close_input`.
+it, as a restart of the relay does. If that boot never gets an anchor, the span has all the downtime.
 
-**Test.** `names_missing_input_since_a_reboot_and_covers_the_downtime`, `declared_loss_leaves_the_earlier_downtime_covered` and the
-vector `dating`. The first replaces a test whose simulated reboot kept the monotonic clock, so that it had no downtime.
+**Open.** A boot in which the relay never opens its input is covered. The agent sees the same as when the relay was removed on
+purpose, and declaring that would leave such a robot incomplete for good (`known_issue_boot_in_which_a_relay_never_starts_is_incomplete`).
+
+**Test.** `names_missing_input_since_a_reboot_and_covers_the_downtime`, `declared_loss_leaves_the_earlier_downtime_covered`,
+`declared_loss_reaches_no_further_than_its_boot_count`, and the vectors `dating` and `loss-since-reboot`. The first replaces a test whose simulated reboot kept the monotonic clock, so that it had no downtime.

@@ -1578,7 +1578,8 @@ def find_loss_start(
     trunk: list[Entry], loss: Entry, chain_start: int, version: int
 ) -> tuple[Entry | None, int]:
     """Return the entry before `loss` began, and the time before which its span cannot start."""
-    first_time = int.from_bytes(loss.payload or b"", "little", signed=version > 2)
+    payload = loss.payload or b""
+    first_time = int.from_bytes(payload[:8], "little", signed=version > 2)
     age_ns = max(0, loss.monotonic_time - first_time)
     age_ms = -(-age_ns // 10**6)
     start = min(loss.monotonic_time, MAX) - (age_ms * 10**6 if age_ms < 2**32 - 1 else MAX)
@@ -1590,6 +1591,11 @@ def find_loss_start(
         earlier = [entry for entry in earlier if entry.time.earliest <= time]
         if start > 0:
             min_time = max(min_time, time - LOSS_START_MARGIN_NS)
+    if boot_count := int.from_bytes(payload[8:], "little"):
+        excluded = [
+            e for e in trunk if e.sequence < loss.sequence and e.boot <= loss.boot - boot_count
+        ]
+        earlier, min_time = max(earlier, excluded, key=len), max(min_time, chain_start)
     return earlier[-1] if earlier else None, min_time
 
 
@@ -1627,6 +1633,7 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
         earliest = max(from_entry.time.earliest if from_entry else start, min_time)
         spans.extend(clip_spans([MissingSpan(Interval(earliest, latest), reason)], [window]))
 
+    loss_lengths = {8, 10} if header.version > 2 else {8}
     previous: Entry | None = None
     next_sequence = 0
     for entry in trunk:
@@ -1644,7 +1651,7 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
             add_span(linked, entry.time.latest, "unclean_restart")
         elif entry.type == "cbb.overflow":
             add_span(linked, entry.time.latest, "overflow")
-        if entry.type in LOSS_TYPES and entry.payload and len(entry.payload) == 8:
+        if entry.type in LOSS_TYPES and len(entry.payload or b"") in loss_lengths:
             before_loss, loss_start = find_loss_start(
                 trunk, entry, chain_start.time, header.version
             )

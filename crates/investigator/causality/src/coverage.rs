@@ -147,7 +147,7 @@ pub fn find_missing_spans(
         if let Some(reason) = reason {
             add_span(reason, previous_index, times[index].interval.latest, chain_start);
         }
-        if let EntryKind::Loss { age_ms } = entry.kind {
+        if let EntryKind::Loss { age_ms, boot_count } = entry.kind {
             let age_ns = if age_ms == u32::MAX { i64::MAX } else { i64::from(age_ms) * 1_000_000 };
             let start_monotonic_time = entry.monotonic_time.saturating_sub(age_ns);
             let start = (entry.boot, start_monotonic_time);
@@ -167,6 +167,12 @@ pub fn find_missing_spans(
                 if start_monotonic_time > 0 {
                     min_time = min_time.max(start.saturating_sub(LOSS_START_MARGIN_NS));
                 }
+            }
+            // Without an anchor, the intervals cannot show that the monotonic clock started after the earlier boots.
+            if boot_count > 0 {
+                let first_boot = entry.boot.saturating_sub(u32::from(boot_count) - 1);
+                before = before.max(entries[..index].partition_point(|it| it.boot < first_boot).checked_sub(1));
+                min_time = min_time.max(chain_start);
             }
             add_span(Reason::Overflow, before, times[index].interval.latest, min_time);
         }

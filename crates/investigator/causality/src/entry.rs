@@ -24,6 +24,8 @@ pub enum EntryKind {
     Loss {
         /// How long before this entry it began, rounded up. `u32::MAX` is unbounded.
         age_ms: u32,
+        /// It follows every entry before this many boots, which end with this entry's. 0 is no limit.
+        boot_count: u16,
     },
 }
 

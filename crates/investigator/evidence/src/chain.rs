@@ -258,13 +258,18 @@ impl Linker<'_> {
                 let kind = match event {
                     SystemEvent::Shutdown => EntryKind::Shutdown,
                     SystemEvent::Overflow { .. } => EntryKind::Overflow,
-                    &SystemEvent::Loss { first_monotonic_time, .. } => {
+                    &SystemEvent::Loss { first_monotonic_time, boot_count, .. }
+                        if boot_count == 0 || self.version >= BundleVersion::V3 =>
+                    {
                         let time = decoded.get_header(*row).monotonic_time;
                         let age_ns = match self.version >= BundleVersion::V3 {
                             true => time.saturating_sub_signed(first_monotonic_time.cast_signed()),
                             false => time.saturating_sub(first_monotonic_time),
                         };
-                        EntryKind::Loss { age_ms: age_ns.div_ceil(1_000_000).try_into().unwrap_or(u32::MAX) }
+                        EntryKind::Loss {
+                            age_ms: age_ns.div_ceil(1_000_000).try_into().unwrap_or(u32::MAX),
+                            boot_count,
+                        }
                     }
                     _ => continue,
                 };

@@ -13,9 +13,6 @@ const FILE_NAME: &str = "inputs.json";
 #[derive(Default, Serialize, Deserialize)]
 struct Contents {
     clock_id: Option<String>,
-    /// When the file was written.
-    #[serde(default)]
-    wall_time: i64,
     /// The monotonic time at which each input ended, or `None` if it is open.
     end_times: HashMap<String, Option<u64>>,
 }
@@ -33,7 +30,7 @@ impl InputFile {
     /// Returns the monotonic time from which each input is missing, for an agent that starts at `start_time`.
     pub(crate) fn read_end_times(&self, start_time: u64) -> HashMap<String, u64> {
         let contents = std::fs::read(&self.path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
-        let Contents { clock_id, wall_time, end_times } = contents.unwrap_or_else(|error| {
+        let Contents { clock_id, end_times } = contents.unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::error!(path = ?self.path, %error, "cannot read the inputs of the previous run");
             }
@@ -41,10 +38,7 @@ impl InputFile {
         });
         let has_same_clock = clock_id.as_ref().zip(self.clock_id.as_ref()).map(|(stored, current)| stored == current);
         if has_same_clock == Some(false) {
-            // The clock is older than the file if the directory has moved to a machine that was already running.
-            let file_age_ns = u64::try_from(SystemClock.get_wall_time().saturating_sub(wall_time)).unwrap_or(u64::MAX);
-            let end_time = start_time.saturating_sub(file_age_ns).max(CLOCK_START_TIME);
-            return end_times.into_keys().map(|name| (name, end_time)).collect();
+            return end_times.into_keys().map(|name| (name, CLOCK_START_TIME)).collect();
         }
         // An input that is still open ended in a crash, whose span is an unclean restart.
         let convert_time = |end_time: Option<u64>| has_same_clock.and(end_time).unwrap_or(start_time);
@@ -52,7 +46,7 @@ impl InputFile {
     }
 
     pub(crate) fn write_end_times(&self, end_times: HashMap<String, Option<u64>>) {
-        let contents = Contents { clock_id: self.clock_id.clone(), wall_time: SystemClock.get_wall_time(), end_times };
+        let contents = Contents { clock_id: self.clock_id.clone(), end_times };
         let bytes = serde_json::to_vec(&contents).expect("all keys are strings");
         if let Err(error) = Platform::system().file_system.replace_file(&self.path, &bytes) {
             tracing::warn!(path = ?self.path, %error, "cannot save the inputs for the next run");
@@ -65,7 +59,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn dates_the_end_of_an_input_across_a_crash_a_reboot_and_a_move() {
+    fn dates_the_end_of_an_input_across_a_crash_and_a_reboot() {
         let directory = tempfile::tempdir().unwrap();
         let open_file =
             |clock_id: &str| InputFile { clock_id: Some(clock_id.into()), ..InputFile::new(directory.path()) };
@@ -73,8 +67,6 @@ mod tests {
         open_file("first").write_end_times([("closed".into(), Some(40)), ("open".into(), None)].into());
         assert_eq!(open_file("first").read_end_times(90), [("closed".into(), 40), ("open".into(), 90)].into());
         assert_eq!(Vec::from_iter(open_file("second").read_end_times(90).into_values()), [CLOCK_START_TIME; 2]);
-        let long_uptime_ns = 1 << 55;
-        assert!(open_file("second").read_end_times(long_uptime_ns)["closed"] > long_uptime_ns / 2);
         let file_without_clock_id = InputFile { clock_id: None, ..open_file("") };
         assert_eq!(file_without_clock_id.read_end_times(90)["closed"], 90);
     }

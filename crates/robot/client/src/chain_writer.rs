@@ -37,6 +37,9 @@ const MIN_STATED_DELAY_NS: u64 = 10_000_000;
 /// Nor does it state an uncertainty of the arrival below this, because streams are sampled only every 100 ms.
 const MIN_STATED_UNCERTAINTY_NS: u64 = 150_000_000;
 
+/// A loss from a lower monotonic time is one since the clock's start. Its age was computed from an earlier reading.
+const MAX_CLOCK_START_TIME: u64 = 1_000_000_000;
+
 /// The number of observed vehicles whose zones are remembered.
 const MAX_VEHICLE_COUNT: usize = 16_384;
 /// The number of refused schema entries that are remembered.
@@ -152,6 +155,8 @@ pub(crate) struct ChainWriter {
     inherited_anchor: Option<(Anchor, u64)>,
     /// An earlier boot with this boot's monotonic clock, which the next anchor will name.
     unstated_first_boot: Option<u32>,
+    /// The number of boots that have read this monotonic clock, or 0 if it is unknown.
+    clock_boot_count: u16,
     input_queue: Option<Arc<dyn InputQueue>>,
     /// Input that this boot reads arrived after this monotonic time.
     input_start_time: u64,
@@ -222,6 +227,7 @@ impl ChainWriter {
             deferred_anchor: None,
             inherited_anchor: None,
             unstated_first_boot: None,
+            clock_boot_count: 0,
             input_queue: None,
             input_start_time: platform.clock.get_monotonic_time(),
             open_time: platform.clock.get_monotonic_time(),
@@ -548,6 +554,7 @@ impl ChainWriter {
     /// gets none of its own in time.
     pub fn inherit_clock(&mut self, clock: &ClockFile) {
         self.unstated_first_boot = Some(clock.first_boot).filter(|&first_boot| first_boot < self.boot);
+        self.clock_boot_count = (self.boot.saturating_sub(clock.first_boot) + 1).try_into().unwrap_or(0);
         // A pipe can outlive a boot, but not the monotonic clock.
         self.input_start_time = self.unstated_first_boot.map_or(CLOCK_START_TIME, |_| self.previous_boot_end_time);
         self.inherited_anchor =
@@ -775,12 +782,15 @@ impl ChainWriter {
             let adjacent_times = self.declared_times.take().filter(|times| times.contains(&start));
             if first_monotonic_time < self.head.monotonic_time {
                 let max_age_ns = self.clock.get_monotonic_time().saturating_sub(first_monotonic_time);
-                self.append_system_event(&SystemEvent::Loss { first_monotonic_time, max_age_ns });
+                let is_since_clock_start = (1..MAX_CLOCK_START_TIME).contains(&first_monotonic_time);
+                let boot_count = if is_since_clock_start { self.clock_boot_count } else { 0 };
+                self.append_system_event(&SystemEvent::Loss { first_monotonic_time, max_age_ns, boot_count });
                 // Nodes of earlier releases ignore a negative time, so it has an entry of its own.
                 if earlier_age_ns > 0 {
                     self.append_system_event(&SystemEvent::Loss {
                         first_monotonic_time: 0_i64.saturating_sub_unsigned(earlier_age_ns).cast_unsigned(),
                         max_age_ns: max_age_ns.saturating_add(earlier_age_ns),
+                        boot_count: 0,
                     });
                 }
             }

@@ -101,6 +101,8 @@ pub enum SystemEvent {
         first_monotonic_time: u64,
         /// The entry's type states this, rounded up.
         max_age_ns: u64,
+        /// The loss follows every entry before this many boots, which end with the entry's. 0 is no limit.
+        boot_count: u16,
     },
     /// Every boot from `first_boot` to this entry's read one monotonic clock. It precedes an anchor.
     Clock {
@@ -162,7 +164,12 @@ impl SystemEvent {
                 output.put_u64_le(*last_monotonic_time);
             }
             Self::Key { public_key } => write_public_key(public_key, &mut output),
-            Self::Loss { first_monotonic_time, .. } => output.put_u64_le(*first_monotonic_time),
+            Self::Loss { first_monotonic_time, boot_count, .. } => {
+                output.put_u64_le(*first_monotonic_time);
+                if *boot_count > 0 {
+                    output.put_u16_le(*boot_count);
+                }
+            }
             Self::Clock { first_boot } => output.put_u32_le(*first_boot),
         }
         output
@@ -203,8 +210,12 @@ impl SystemEvent {
             CLOCK if payload.len() == size_of::<u32>() => {
                 Self::Clock { first_boot: u32::from_le_bytes(reader.read_array()?) }
             }
-            _ => match loss::find_max_age_ns(event_type).filter(|_| payload.len() == size_of::<u64>()) {
-                Some(max_age_ns) => Self::Loss { first_monotonic_time: reader.read_u64()?, max_age_ns },
+            _ => match loss::find_max_age_ns(event_type).filter(|_| matches!(payload.len(), 8 | 10)) {
+                Some(max_age_ns) => Self::Loss {
+                    first_monotonic_time: reader.read_u64()?,
+                    max_age_ns,
+                    boot_count: if payload.len() > 8 { u16::from_le_bytes(reader.read_array()?) } else { 0 },
+                },
                 None => return Ok(None),
             },
         };

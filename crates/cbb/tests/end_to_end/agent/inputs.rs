@@ -478,6 +478,17 @@ async fn names_missing_input_since_a_reboot_and_covers_the_downtime() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "the boot without the input is covered")]
+async fn known_issue_boot_in_which_a_relay_never_starts_is_incomplete() {
+    let cluster = start_cluster_with_cart().await;
+    simulate_reboot_with_input(&cluster).await;
+    let agent = start_socket_agent(&cluster).await;
+    let reasons = list_reasons_at(&cluster, get_covered_time(&cluster).await, "").await;
+    stop_socket_agent(agent).await;
+    assert!(!reasons.is_empty(), "the boot without the input is covered");
+}
+
 /// Returns once the agent has stored its open input.
 async fn start_stdio_agent_with_input(cluster: &TestCluster) -> Child {
     let mut agent = start_stdio_agent(cluster).await;

@@ -108,7 +108,7 @@ pub fn record_late_loss(name: &str, start_boot: fn(&mut Robot, i64), age_s: u64)
     let (now, max_age_ns) = (parse(robot.segments.last().unwrap()).seals[0].body.monotonic_time, age_s * SECOND as u64);
     robot.record_system(
         at(31_000),
-        &SystemEvent::Loss { first_monotonic_time: now.wrapping_sub(max_age_ns), max_age_ns },
+        &SystemEvent::Loss { first_monotonic_time: now.wrapping_sub(max_age_ns), max_age_ns, boot_count: 0 },
     );
     robot.seal();
     robot
@@ -146,6 +146,28 @@ fn delayed_event_is_not_later_than_one_within_its_delay() {
     for (delay_ms, expected_kind) in [(100, RelationKind::EarlierByTime), (400, RelationKind::Unknown)] {
         let answer = evaluate_all(&record_delayed_obstacle(delay_ms), select(10_000, 14_500));
         assert_eq!(answer.relate(answer.get_event(0).id(), answer.get_event(1).id()).kind, expected_kind);
+    }
+}
+
+/// Returns a robot that shuts down at second 13, and declares 20 s as lost in a boot without an anchor.
+pub fn record_unanchored_loss(boot_count: u16) -> Robot {
+    let mut robot = Robot::start(&format!("limit-{boot_count}"));
+    (1..=12).for_each(|second| robot.anchor(at(second * 1000)));
+    robot.shut_down(at(13_000));
+    robot.boot(at(50_000));
+    robot.seal();
+    let (now, max_age_ns) = (parse(robot.segments.last().unwrap()).seals[0].body.monotonic_time, 20 * SECOND as u64);
+    let first_monotonic_time = now.wrapping_sub(max_age_ns);
+    robot.record_system(at(50_000), &SystemEvent::Loss { first_monotonic_time, max_age_ns, boot_count });
+    robot.seal();
+    robot
+}
+
+#[test]
+fn declared_loss_reaches_no_further_than_its_boot_count() {
+    for (boot_count, is_covered) in [(0, false), (1, true), (2, false)] {
+        let answer = evaluate_all(&[record_unanchored_loss(boot_count)], select(10_000, 12_500));
+        assert_eq!(answer.get_summary().incomplete.is_empty(), is_covered, "boot_count={boot_count}");
     }
 }
 

@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_client::{Event, Robot};
+use cbb_client::{CLOCK_START_TIME, Event, Robot};
+use cbb_format::system::SystemEvent;
 use cbb_platform::{Clock, FileSystem};
 use tokio::time::sleep;
 
@@ -155,4 +156,22 @@ async fn event_from_before_a_restart_confirms_no_zone() {
     let entries = cluster.lock_store().verify_chain(machine.chain);
     let last_index = entries.iter().rposition(|entry| entry.event_type == "pose").unwrap();
     assert_eq!(entries[last_index + 1].event_type, "cbb.unconfirmed_zone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_since_the_start_of_the_clock_states_the_boots_of_that_clock() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    machine.clock.clock_id.set("first".into()).unwrap();
+    for start_time in [CLOCK_START_TIME, CLOCK_START_TIME, machine.clock.get_monotonic_time() / 2] {
+        let robot = machine.start();
+        robot.report_loss_since(start_time);
+        assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+    }
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    let boot_counts = entries.iter().filter_map(|entry| match entry.system_event {
+        Some(SystemEvent::Loss { boot_count, .. }) => Some(boot_count),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(boot_counts), [1, 2, 0]);
 }

@@ -298,6 +298,9 @@ impl Suite {
         self.accept("dating", "Paused clocks, offline successors and losses across a restart", 0, export_dating());
         let delayed = export(&evaluate_all(&crate::intervals::record_delayed_obstacle(400), select(10_000, 14_000)));
         self.accept("delayed-event", "An event of the window, whose entry is after it", 0, delayed);
+        let robots = [0, 1, 2].map(crate::intervals::record_unanchored_loss);
+        let limited = export(&evaluate_all(&robots, select(10_000, 14_000)));
+        self.accept("loss-since-reboot", "Unanchored losses that state how many boots they reach", 0, limited);
         self.accept("slow-anchors", "Events between slow anchors, beyond which there are tighter ones", 0, file);
     }
 }

@@ -214,7 +214,11 @@ fn evaluate_losses_of_new_chains() -> Answer {
         successor.pause_clock(-29 * SECOND);
         successor.restart_agent(at(30_500));
         successor.anchor(at(31_000));
-        let loss = SystemEvent::Loss { first_monotonic_time: (start * SECOND) as u64, max_age_ns: 64 * SECOND as u64 };
+        let loss = SystemEvent::Loss {
+            first_monotonic_time: (start * SECOND) as u64,
+            max_age_ns: 64 * SECOND as u64,
+            boot_count: 0,
+        };
         successor.record_system(at(31_000), &loss);
         successor.seal();
         robot.record.enrolled_chains.push(successor.get_chain());
