@@ -66,7 +66,7 @@ impl DecodedRobot {
             let is_needed = !is_beyond_brackets
                 || entry.header().sequence == 0
                 || (entry.header().flags.retained && !time.is_after(scoped_window))
-                || matches!(branch.entries[index].kind, EntryKind::Loss { age_ms } if is_fallback || can_reach(age_ms))
+                || matches!(branch.entries[index].kind, EntryKind::Loss { age_ms, .. } if is_fallback || can_reach(age_ms))
                 || scope.overlaps(&self.record, branch.get_event_time(index).interval);
             let is_dating = awaits_anchor
                 && [system::CLOCK, system::ANCHOR].contains(&entry.event_type())
