@@ -40,8 +40,26 @@ some of a quiet robot's urgent events were still unsaved after 50 s.
 Under a throttle, checkpoints, findings and third copies are up to 10 s later, anchors up to 10 s apart, and backlog starts up to
 3 minutes later unless an investigation waits for it. Failover can need a new connection then. No format or message changed. Earlier agents
 gain only the nodes' part: 90 to 21,000 events/s in one run of 100 s. An independent test, by a model, measured 38 and 275 events/s with
-agents of 0.1.0, against 7,344, and no loss. They reconnect after 3 s of silence whatever a node says. A node could only admit fewer of them, which would
-lock out the others' urgent events; that was not built.
+agents of 0.1.0, against 7,344, and no loss.
+
+## Agents of 0.1.0
+
+They close a connection whose answer is late, and connect to three nodes at once. In a profile of the collapse, TLS handshakes took 31% of
+the nodes' CPU, and verifying segments 7%. A node that throttles and lacks CPU now pauses after each robot's handshake, for eight times its
+duration and at most 250 ms (`pauses_between_handshakes_only_while_overloaded`).
+
+These are mean events/s from 30 to 130 s, with 1,500 robots, three nodes on 12% of a core, and a load average of about 60:
+
+| Robots | Before | After |
+|---|---|---|
+| 0.1.0, two runs each | 1,443 and 1,615 | 3,837 and 4,020 |
+| Current | 9,951 | 7,628 |
+| Current, with a node killed at 25 s | 12,500 | 13,248 |
+
+A robot that must connect during such an overload takes longer, and so do its urgent events. Most attempts of the old agents still fail.
+Refusing a segment after 10 s in the queue, with a retry time of 12 to 36 s, ended their reconnections at 12% of a core, but not at 6%.
+It lowered current agents' goodput by 10% and 24% in one run each, and `Hello` does not tell the releases apart, so it was not kept.
+Keep-alive messages and longer throttle intervals gained nothing.
 
 ## Tests
 

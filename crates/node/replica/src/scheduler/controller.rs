@@ -113,6 +113,7 @@ async fn run_controller(context: Arc<Context>) {
         if sample.event_loop_lag > MAX_EVENT_LOOP_LAG && congestion.lacks_cpu {
             live_admission.extend_throttle();
         }
+        context.mesh.set_overloaded(live_admission.is_throttling() && congestion.lacks_cpu);
         match (std::mem::replace(&mut was_throttling, live_admission.is_throttling()), was_throttling) {
             (false, true) => tracing::warn!("the node is overloaded, and throttles live segments"),
             (true, false) => tracing::info!("the node no longer throttles live segments"),

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::{
     CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, REMOVAL_CALL_ID, RequestHeader, ResponseHeader, RobotConnection,
@@ -25,6 +25,9 @@ use crate::{FrameReader, FrameWriter, robot};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a robot's handshake waits for its turn. The robot gives up 3 s later.
 const HANDSHAKE_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An overloaded node pauses for this multiple of the duration of a robot's handshake, up to the maximum.
+const HANDSHAKE_PAUSE_FACTOR: u32 = 8;
+const MAX_HANDSHAKE_PAUSE: Duration = Duration::from_millis(250);
 /// A connection beyond this many unfinished handshakes closes one of them.
 const MAX_CONCURRENT_HANDSHAKES: usize = 8192;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -75,8 +78,10 @@ pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
 /// Waits for the turn of a robot's handshake, and fails if the robot has left by then.
 ///
 /// A node that starts all handshakes at once delays Raft, and finishes each after its robot has given up.
-async fn acquire_handshake_turn<'a>(turns: &'a Semaphore, stream: &mut BoxedStream) -> io::Result<SemaphorePermit<'a>> {
-    let turn = tokio::time::timeout(HANDSHAKE_QUEUE_TIMEOUT, turns.acquire()).await?.map_err(io::Error::other)?;
+async fn acquire_handshake_turn(turns: &Arc<Semaphore>, stream: &mut BoxedStream) -> io::Result<OwnedSemaphorePermit> {
+    let turn = tokio::time::timeout(HANDSHAKE_QUEUE_TIMEOUT, turns.clone().acquire_owned())
+        .await?
+        .map_err(io::Error::other)?;
     // A client sends nothing more before the server's answer.
     match stream.read(&mut [0]).now_or_never() {
         Some(_) => Err(io::ErrorKind::ConnectionAborted.into()),
@@ -84,10 +89,21 @@ async fn acquire_handshake_turn<'a>(turns: &'a Semaphore, stream: &mut BoxedStre
     }
 }
 
+/// Ends the `turn` that began at `start` once the runtime has run its other tasks, and on an overloaded node after a pause.
+///
+/// Agents of 0.1.0 reconnect whenever an answer is late, and their handshakes would leave no CPU for the answers.
+async fn release_handshake_turn(shared: &Shared, turn: OwnedSemaphorePermit, start: tokio::time::Instant) {
+    tokio::task::yield_now().await;
+    if shared.is_overloaded.load(Ordering::Relaxed) {
+        let pause = (start.elapsed() * HANDSHAKE_PAUSE_FACTOR).min(MAX_HANDSHAKE_PAUSE);
+        shared.tasks.spawn(tokio::time::sleep(pause).map(|()| drop(turn)));
+    }
+}
+
 async fn route_connection(
     shared: Arc<Shared>,
     acceptor: &Acceptor,
-    turns: &Semaphore,
+    turns: &Arc<Semaphore>,
     mut stream: BoxedStream,
     remote_address: &str,
 ) -> io::Result<()> {
@@ -97,9 +113,9 @@ async fn route_connection(
             return acceptor.accept(stream, hello).await;
         }
         let turn = acquire_handshake_turn(turns, &mut stream).await?;
-        // The turn covers the first flight, and ends once the runtime has run its other tasks.
-        let release_turn = tokio::task::yield_now().map(|()| drop(turn));
-        tokio::join!(biased; acceptor.accept(stream, hello), release_turn).0
+        // The turn covers the first flight.
+        let release = release_handshake_turn(&shared, turn, tokio::time::Instant::now());
+        tokio::join!(biased; acceptor.accept(stream, hello), release).0
     };
     let (stream, protocol, public_key) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     if protocol == robot::PROTOCOL {
@@ -193,5 +209,27 @@ async fn serve_calls(
         biased;
         result = sending => result,
         result = receiving => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn pauses_between_handshakes_only_while_overloaded() {
+        let (platform, key) = (cbb_platform::Platform::system(), cbb_format::SigningKey::from_seed([1; 32]));
+        let mesh = crate::Mesh::start(platform, NodeId(1), key, "127.0.0.1:0").await.unwrap();
+        let turns = Arc::new(Semaphore::new(1));
+        for (is_overloaded, handshake_ms, expected_ms) in [(true, 10, 90), (true, 1000, 1250), (false, 10, 10)] {
+            mesh.set_overloaded(is_overloaded);
+            let (turn, start) = (turns.clone().acquire_owned().await.unwrap(), Instant::now());
+            sleep(Duration::from_millis(handshake_ms)).await;
+            release_handshake_turn(&mesh.0, turn, start).await;
+            drop(turns.acquire().await);
+            assert_eq!(start.elapsed().as_millis(), expected_ms, "is_overloaded={is_overloaded}");
+        }
     }
 }

@@ -135,6 +135,7 @@ struct Shared {
     /// The keys of the nodes that have been removed from the cluster.
     removed_keys: RwLock<BTreeSet<PublicKey>>,
     is_removed: AtomicBool,
+    is_overloaded: AtomicBool,
     handlers: RwLock<BTreeMap<&'static str, Handler>>,
     robot_handler: RwLock<Option<RobotHandler>>,
     links: Mutex<BTreeMap<(NodeId, Channel), Arc<Link>>>,
@@ -200,6 +201,7 @@ impl Mesh {
             peers: RwLock::default(),
             removed_keys: RwLock::default(),
             is_removed: false.into(),
+            is_overloaded: false.into(),
             handlers: RwLock::default(),
             robot_handler: RwLock::default(),
             links: Mutex::default(),
@@ -263,6 +265,11 @@ impl Mesh {
     /// Passes each later robot connection to `handler`.
     pub fn set_robot_handler(&self, handler: impl Fn(RobotConnection) + Send + Sync + 'static) {
         *self.0.robot_handler.write() = Some(Arc::new(handler));
+    }
+
+    /// Limits the share of the CPU that robots' handshakes get while `is_overloaded`.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.0.is_overloaded.store(is_overloaded, Ordering::Relaxed);
     }
 
     /// Serves `R` with `handler`, which receives the caller's id.
