@@ -79,8 +79,8 @@ pub(crate) struct StateArchiver {
     last_error: Mutex<Option<String>>,
     /// Whether this node has found, since its start, that the archive has no later state.
     has_excluded_rollback: AtomicBool,
-    /// Whether a voter has reported that it has excluded a rollback.
-    has_peer_excluded_rollback: AtomicBool,
+    /// Whether a peer has excluded a rollback, or the cluster had no archive at this node's start. It applies only to queries.
+    needs_no_rollback_check: AtomicBool,
     /// Set once the check at the node's start has ended, with any result.
     pub rollback_check: Arc<tokio::sync::SetOnce<()>>,
     /// Whether this node has finished with the states that its disk had before a restore.
@@ -145,10 +145,14 @@ async fn check_rollback(node: &Node, position: Position) -> Result<(), ArchiveEr
 /// As [`list_copies`], but fails if the cluster has been rolled back behind the archive.
 async fn list_checked_copies(node: &Node, objects: &EncryptedObjects) -> Result<Vec<(u64, String)>, ArchiveError> {
     let copies = list_copies(objects).await?;
-    let position = match node.history.state_archiver.has_excluded_rollback() {
-        true => Position::from_copies(&copies),
-        false => read_latest_position(objects, &copies).await?,
-    };
+    let mut position = Position::from_copies(&copies);
+    if !node.history.state_archiver.has_excluded_rollback() {
+        // With a slow archive, the marker can arrive after the node has begun to accept writes.
+        if node.control.get_state().state_archive.reserved_number < position.number {
+            node.control.note_later_archived_state(position.number, position.version);
+        }
+        position = read_latest_position(objects, &copies).await?;
+    }
     check_rollback(node, position).await.map(|()| copies)
 }
 

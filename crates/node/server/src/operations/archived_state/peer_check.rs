@@ -1,6 +1,7 @@
-//! Lets a node that starts during an outage of the archive confirm its registry, if a voter has excluded a rollback.
-//! Only a stopped node is rolled back, and the confirmed state of the cluster is at least as new as that voter's.
+//! Lets a node that starts during an outage of the archive confirm its registry, if a peer has excluded a rollback.
+//! Only a stopped node is rolled back, and the confirmed state of the cluster is at least as new as that peer's.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -27,25 +28,31 @@ impl Rpc for HasExcludedRollback {
 
 fn has_evidence(node: &Node) -> bool {
     let archiver = &node.history.state_archiver;
-    archiver.has_excluded_rollback() || archiver.has_peer_excluded_rollback.load(Ordering::Relaxed)
+    archiver.has_excluded_rollback() || archiver.needs_no_rollback_check.load(Ordering::Relaxed)
 }
 
 pub(super) fn start(node: &Arc<Node>) {
     // Passing on a peer's result lets it outlast a rolling restart.
     crate::operations::register(node, |node, HasExcludedRollback| async move { Ok(has_evidence(&node)) });
-    if node.history.state_archiver.objects.is_some() && node.control.get_state().archive_id.is_some() {
+    let (state, archiver) = (node.control.get_state(), &node.history.state_archiver);
+    // An empty disk does not show whether the cluster has an archive.
+    if archiver.objects.is_some() && (state.archive_id.is_some() || state.version == 0) {
         node.control.require_rollback_evidence(tokio::time::Instant::now() + ROLLBACK_CHECK_TIMEOUT);
-        node.tasks.spawn(ask_voters(Arc::downgrade(node)));
+        node.tasks.spawn(ask_peers(Arc::downgrade(node)));
+    } else if state.archive_id.is_none() && state.version > 0 {
+        archiver.needs_no_rollback_check.store(true, Ordering::Relaxed);
     }
 }
 
-async fn ask_voters(node: Weak<Node>) {
+async fn ask_peers(node: Weak<Node>) {
     while let Some(node) = node.upgrade().filter(|node| !has_evidence(node)) {
-        let voters = node.control.get_status().voters.into_iter();
-        let calls =
-            FuturesUnordered::from_iter(voters.map(|id| node.mesh.call(id, &HasExcludedRollback, CALL_TIMEOUT)));
+        let mut peers = BTreeSet::from_iter(node.control.get_status().voters);
+        peers.extend(node.identity.get().membership.seeds.iter().map(|seed| seed.id));
+        let calls = FuturesUnordered::from_iter(
+            peers.into_iter().map(|id| node.mesh.call(id, &HasExcludedRollback, CALL_TIMEOUT)),
+        );
         if calls.any(|response| std::future::ready(response == Ok(Ok(true)))).await {
-            node.history.state_archiver.has_peer_excluded_rollback.store(true, Ordering::Relaxed);
+            node.history.state_archiver.needs_no_rollback_check.store(true, Ordering::Relaxed);
             return node.control.note_rollback_evidence();
         }
         drop(node);
