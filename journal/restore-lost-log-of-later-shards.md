@@ -16,7 +16,9 @@ error bound of a site returns too, because verifiers reject a bundle whose bound
 **Cost.** Two new Raft commands.
 
 **Left as it is.** A node that was declared lost can return after the log has resumed. Its shards then get new ids, and their events are
-logged again.
+logged again. The resumed log has used the same indexes for other entries, so the old cosignatures prove nothing in it. Serving them needs a
+second log head in the control state, which changes its stored format, and a prover that searches both. That was not built: the label only
+understates a proof. `known_issue_node_that_was_declared_lost_returns_no_witness_times` shows it.
 
 **Test.** `log_keeps_the_cosignatures_of_a_site_that_was_created_after_the_backup`,
 `log_keeps_the_cosignatures_of_a_shard_that_was_split_after_the_backup`, and the tests of `superseded.rs` in `cbb-control-state`.

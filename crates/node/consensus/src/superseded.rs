@@ -102,6 +102,10 @@ pub async fn recover_superseded_states(
         }
         let commands = control.get_state().list_replica_commands(&applied.state, control.get_node_id());
         propose_commands(control, commands).await?;
+        let state = control.get_state();
+        let robots = state.list_unrecovered_robots(&applied.state).into_iter();
+        let commands = robots.filter_map(|old| state.create_placeholder_command(&applied.state, old)).collect();
+        propose_commands(control, commands).await?;
         propose_commands(control, report_unrecovered_robots(platform, control, &applied.state)).await?;
         let state = control.get_state();
         let robots = state.list_unrecovered_robots(&applied.state).into_iter();
@@ -129,7 +133,7 @@ async fn propose_commands(control: &Control, commands: Vec<Command>) -> Result<(
     Ok(())
 }
 
-/// Returns a placeholder and a report for each robot of `superseded` whose events no query can find.
+/// Returns a report for each robot of `superseded` whose events no query can find.
 fn report_unrecovered_robots(platform: &Platform, control: &Control, superseded: &ControlState) -> Vec<Command> {
     let (state, node) = (control.get_state(), control.get_node_id());
     let mut commands = Vec::new();
@@ -141,9 +145,8 @@ fn report_unrecovered_robots(platform: &Platform, control: &Control, superseded:
             old.id,
             old.format_placeholder_name()
         );
-        commands.extend(state.create_placeholder_command(superseded, old));
         commands.push(Command::ReportFinding(Box::new(Finding {
-            robot: state.robots.get_by_name(&old.name).map(|robot| robot.id),
+            robot: state.robots.get_by_name(&old.format_placeholder_name()).map(|robot| robot.id),
             discriminator: old.id.0.into(),
             ..Finding::new(FindingKind::RecorderLoss, node, platform.clock.get_wall_time(), detail)
         })));

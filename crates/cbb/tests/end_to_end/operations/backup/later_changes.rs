@@ -181,6 +181,20 @@ async fn new_disks_do_not_answer_for_a_robot_that_a_surviving_disk_adds_to_their
     }
 }
 
+/// Restores all nodes, and starts those whose disks are lost.
+async fn restore_without_last_node(cluster: &TestCluster) {
+    cluster.nodes.stop_node(2).await.unwrap();
+    for index in 0..2 {
+        destroy_node(cluster, index).await;
+    }
+    for index in 0..3 {
+        cluster.run(&format_restore(index, if index == 0 { "--control-state" } else { "" })).await.assert_success();
+    }
+    for index in 0..2 {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+}
+
 /// Enrols a robot again in `site`, without its `removed_directory`, while the only node that knew it is declared lost.
 /// Returns the selection of its earlier events too.
 async fn enroll_again_without_node(site: &str, removed_directory: Option<&str>) -> (TestCluster, String) {
@@ -194,16 +208,7 @@ async fn enroll_again_without_node(site: &str, removed_directory: Option<&str>) 
     run_agent(&cluster, "cart", "", &json!({"command": "rotate_key"}).to_string()).await.assert_success();
     record_everywhere(&cluster, "cart").await;
     let earlier_selection = select_since(start);
-    cluster.nodes.stop_node(2).await.unwrap();
-    for index in 0..2 {
-        destroy_node(&cluster, index).await;
-    }
-    for index in 0..3 {
-        cluster.run(&format_restore(index, if index == 0 { "--control-state" } else { "" })).await.assert_success();
-    }
-    for index in 0..2 {
-        cluster.nodes.start_node(index).await.unwrap();
-    }
+    restore_without_last_node(&cluster).await;
     if let Some(directory) = removed_directory {
         std::fs::remove_dir_all(cluster.get_path(directory)).unwrap();
     }
@@ -268,6 +273,7 @@ async fn answers_name_a_robot_whose_name_another_site_has_taken_after_a_restore(
     let answer = run_query(&cluster, &selection).await;
     let mut names = list_field(&answer["incomplete"], "robot").into_iter();
     let name = names.find(|name| name.ends_with(".cart")).unwrap_or_else(|| panic!("cart is not named: {answer}"));
+    assert_eq!(list_field(&answer["findings"], "robot"), [name]);
     let search = cluster.run(&format!("search {selection} --type cart --format json")).await.parse_json();
     assert!(search["possibly_incomplete"].to_string().contains(name), "{search}");
     export_until(&cluster, &selection, "events.cbb", "witnessed_before").await;
@@ -286,4 +292,32 @@ async fn answers_name_a_robot_whose_name_another_site_has_taken_after_a_restore(
 #[should_panic(expected = "left: []")]
 async fn known_issue_namesake_at_another_site_hides_the_events_of_a_lost_node() {
     assert_lost_node_returns_events("yard", Some("cart")).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the events lost their witness time")]
+async fn known_issue_node_that_was_declared_lost_returns_no_witness_times() {
+    let (cluster, start) = (TestCluster::start().await, Timestamp::now());
+    let _witness = start_witness(&cluster, "insurer").await;
+    cluster.run("backup --output backup").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    record_everywhere(&cluster, "cart").await;
+    let selection = select_since(start);
+    let get_witness_time = async || -> Timestamp {
+        let report = export_until(&cluster, &selection, "events.cbb", "witnessed_before").await;
+        report["ranges"][0]["witnessed_before"].as_str().unwrap().parse().unwrap()
+    };
+    let expected_time = get_witness_time().await;
+    restore_without_last_node(&cluster).await;
+    for command in ["node declare-lost node-3", "site create yard"] {
+        wait_until(command, async || (cluster.run(command).await.status == 0).then_some(())).await;
+    }
+    wait_until("a new cosignature has a later time", async || {
+        (Timestamp::now() > expected_time + SignedDuration::from_secs(2)).then_some(())
+    })
+    .await;
+    start_lost_node(&cluster).await;
+    let _later_witness = start_witness(&cluster, "notary").await;
+    wait_for_event(&cluster, start, "plant", "cart").await;
+    assert_eq!(get_witness_time().await, expected_time, "the events lost their witness time");
 }

@@ -82,6 +82,24 @@ async fn robot_that_pins_only_lost_node_keys_uploads_its_spool_once_it_has_the_n
 }
 
 #[tokio::test]
+#[should_panic(expected = "the robot pins lost keys")]
+async fn known_issue_robot_that_pins_only_later_node_keys_uploads_after_a_total_loss() {
+    let cluster = TestCluster::start_with(3, "[archive]\ndirectory = '../..'\n").await;
+    cluster.run("backup --output backup").await.assert_success();
+    rotate_node_keys(&cluster).await;
+    enroll_robot(&cluster, "cart").await;
+    let pinned_keys = list_public_keys(&cluster).await;
+    cluster.run("archive run --all").await.assert_success();
+    for index in 0..3 {
+        destroy_node(&cluster, index).await;
+    }
+    restore_cluster(&cluster).await;
+
+    assert_eq!(list_public_keys(&cluster).await, pinned_keys, "the robot pins lost keys");
+    record_event(&cluster, "cart", "brake").await;
+}
+
+#[tokio::test]
 async fn nodes_register_their_keys_again_after_a_rollback() {
     let cluster = TestCluster::start().await;
     let directories = [0, 1, 2].map(|index| cluster.nodes.get_node_data_directory(index));
