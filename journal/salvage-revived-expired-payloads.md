@@ -21,6 +21,9 @@ The headers still do. A first version deleted them with their anchors, which mad
 
 That proof is not possible at ingest: a segment that ends inside a leaf needs its successors, which arrive later. Digests in each
 tombstone would allow it, at 4 bytes per entry for ever. A copy whose original was never logged, or whose leaf the fork cuts, still ages anew.
+So, probably, does one whose leaf ends in a segment that the store has dropped as a duplicate: an agent that resent a salvaged spool kept 1,031 of 1,200 payloads.
+An attempt that dropped each record which no tombstone contradicts removed the revival, and lost the acknowledged events of
+`fork_at_expired_sequences_is_kept_in_every_tier`.
 The cost is one page and one search of the log per pass for each branch at deleted sequences.
 
 **Tests.** `salvage_of_an_old_copy_revives_no_expired_payload`, `next_pass_deletes_the_expired_backlog_of_an_old_image`,

@@ -189,3 +189,20 @@ async fn next_pass_deletes_a_revoked_copy_that_ends_with_the_kept_last_entry() {
     wait_until("the copy is deleted", is_deleted).await;
     assert_eq!(count_payloads(&cluster, start, "impact").await, 1);
 }
+
+#[tokio::test]
+#[should_panic(expected = "an earlier event is marked")]
+async fn known_issue_resend_of_deleted_events_is_marked_after_a_revocation() {
+    let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
+    record_with(&cluster, "cart", "", &[]).await;
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "lidar", "payload": 1})]).await;
+    cluster.run("robot salvage cart").await.assert_success();
+    cluster.run("robot revoke cart --reason wreck").await.assert_success();
+    cluster.run("retention set --other-types --max-age 1d").await.assert_success();
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention apply").await.assert_success();
+    record_with(&cluster, "cart", "", &[]).await;
+    let answer = run_query(&cluster, &format!("--site plant --from {start} --to {}", get_shifted_time(3))).await;
+    let is_marked = |event: &Value| event["type"] == "lidar" && event["after_revocation"] == true;
+    assert!(!answer["events"].as_array().unwrap().iter().any(is_marked), "an earlier event is marked");
+}
