@@ -10,6 +10,7 @@ partition, in which they must record.
 
 **Fix.** A member answers a removed node's key with a notice, on the connection that the removed node has authenticated. A node without a
 leader also reads the archived control state. After either, it stores no write and closes robots' connections, so robots ask other nodes.
+A node that was drained first still redirects robots; an independent test by a model showed that the first version had ended that.
 
 **What cannot be fixed.** Two removed nodes that reach neither a member nor the archive have the inputs of a cut-off warehouse.
 

@@ -79,6 +79,16 @@ fn create_error(kind: io::ErrorKind, message: String) -> io::Error {
     io::Error::new(kind, message)
 }
 
+/// Fails on a removed node whose outdated placement would keep `robot` connected to it. A drained one redirects the robot.
+fn check_not_removed_replica(context: &Context, robot: RobotId) -> io::Result<()> {
+    if context.mesh.is_removed()
+        && context.control.get_state().get_robot_shard(robot).is_some_and(|it| it.replicas.contains(&context.node_id))
+    {
+        return Err(io::Error::other("this node has been removed from the cluster"));
+    }
+    Ok(())
+}
+
 async fn authenticate(
     context: &Arc<Context>,
     reader: &mut Reader,
@@ -104,6 +114,7 @@ async fn authenticate(
         context.report_unless_enrolled(public_key, finding);
         return Err(create_error(io::ErrorKind::PermissionDenied, detail));
     };
+    check_not_removed_replica(context, robot.id)?;
     match tokio::time::timeout(HELLO_TIMEOUT, reader.read_frame()).await??.decode()? {
         RobotMessage::Hello { fleet, lane } if fleet == state.fleet.id => Ok((robot.clone(), lane)),
         RobotMessage::Hello { fleet, .. } => Err(create_error(
@@ -306,10 +317,7 @@ impl Connection {
                 None => read_large_frame(reader, &self.has_received).await?,
             };
             self.has_received.store(true, Ordering::Relaxed);
-            // A refusal would keep the robot on this connection, with an outdated placement.
-            if context.mesh.is_removed() {
-                return Err(io::Error::other("this node has been removed from the cluster"));
-            }
+            check_not_removed_replica(context, session.robot)?;
             match frame.decode()? {
                 RobotMessage::Segment { is_expedited } => {
                     let bytes = frame.attachment;

@@ -123,7 +123,6 @@ async fn route_connection(
             .robot_handler
             .read()
             .clone()
-            .filter(|_| !shared.is_removed.load(Ordering::Relaxed))
             .ok_or_else(|| io::Error::other("the node does not accept robots now"))?;
         handler(RobotConnection { stream, public_key, remote_address: remote_address.to_owned() });
         return Ok(());
