@@ -22,6 +22,7 @@ The simulator also printed `LostEvent` for the events of its own refused queries
 Queries during the cut of a warehouse are audited again with `allow_unwitnessed`. On one loaded machine, with 100 robots and the three central
 nodes paused for 60 s, all 50 exports and the final audit passed; the slowest took 6.6 s. Without that setting the run had 30 violations.
 
-Bug 32 of [fault testing](fault-testing.md) still has no test. Without its fix, the end-to-end tests of investigations and 60 extended seeds pass.
+Bug 32 of [fault testing](fault-testing.md) has the test `robot_is_covered_if_the_replica_that_is_read_has_later_receipts_than_the_one_that_is_searched`.
+Without the fix it gives `backlog_pending`, which confirms the inferred cause.
 
 `large-fleet.toml` has not been run again at its full size.

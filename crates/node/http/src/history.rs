@@ -18,7 +18,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::lookup::find_site;
-use crate::query::resolve_selection;
+use crate::query::{check_window, resolve_selection};
 use crate::{AppState, HttpError, Json, Principal, Query};
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
@@ -72,11 +72,13 @@ async fn create_hold(
     Json(request): Json<CreateHold>,
 ) -> Result<Json<CreatedHold>, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::ManageHolds, &request.selection).await?;
+    let window = selection.window();
     // A hold with a misspelt robot or zone would keep nothing.
     match principal.open_queries(&state).run_query_in_memory(selection.clone()).await {
         Ok(_) | Err(QueryError::TooLarge { .. }) => {}
         Err(error) => return Err(error.into()),
     }
+    check_window(&state, &request.selection, window)?;
     let hold = Hold {
         name: request.name.clone(),
         selection: HoldSelection {

@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 
 use crate::compression::compress_text;
 use crate::query::{
-    audit_other_sites, describe_bundle, describe_result, gather_export, render_result, resolve_selection,
+    audit_other_sites, check_window, describe_bundle, describe_result, gather_export, render_result, resolve_selection,
 };
 use crate::{AppState, HttpError, Json, Principal, Query};
 
@@ -83,6 +83,7 @@ async fn plan_query(
     Json(request): Json<QueryPlanRequest>,
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
+    let window = selection.window();
     let can_client_evaluate = match check_client_version(&parameters) {
         Err(error) if request.format.is_none() => return Err(error),
         result => result.is_ok(),
@@ -96,6 +97,7 @@ async fn plan_query(
         })
     };
     let ((), (result, is_for_client)) = tokio::try_join!(audit, run)?;
+    check_window(&state, &request.selection, window)?;
     audit_other_sites(&state, &principal, "query", result.get_answer()).await?;
     if let Some(format) = request.format.filter(|_| !is_for_client) {
         return Ok(compress_text(state.node.platform.clone(), &headers, format, render_result(result, format, true)));

@@ -122,6 +122,21 @@ pub(crate) async fn resolve_selection(
     convert_selection(request, &site.time_zone).map_err(HttpError::invalid_input)
 }
 
+/// Fails with 503 unless `request` still means `window`. A query brings this node's registry up to date, and so can
+/// show that [`resolve_selection`] has used a replaced time zone.
+pub(crate) fn check_window(
+    state: &AppState,
+    request: &SelectionRequest,
+    window: cbb_evidence::Window,
+) -> Result<(), HttpError> {
+    let control_state = state.node.control.get_state();
+    let time_zone = &find_site(&control_state, &request.site)?.time_zone;
+    if request.resolve_window(time_zone).ok() == Some((window.from, window.to)) {
+        return Ok(());
+    }
+    Err(HttpError::unavailable(format!("the time zone of site {:?} has changed to {time_zone}; retry", request.site)))
+}
+
 /// Audits `action` at each site other than the selected one of which `answer` discloses events, such as cited ones.
 /// That site's auditor learns only its own robots' names.
 pub(crate) async fn audit_other_sites(
@@ -158,9 +173,11 @@ async fn run_query(
     Json(request): Json<QueryRequest>,
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
+    let window = selection.window();
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let queries = principal.open_queries(&state);
     let ((), result) = tokio::try_join!(audit, async { Ok(queries.list_events(selection).await?) })?;
+    check_window(&state, &request.selection, window)?;
     audit_other_sites(&state, &principal, "query", result.get_answer()).await?;
     let response = render_result(result, request.format, request.summary_line);
     Ok(compress_text(state.node.platform.clone(), &headers, request.format, response))
@@ -193,6 +210,7 @@ pub(crate) async fn gather_export(
     prefetch: Option<oneshot::Sender<PartList>>,
 ) -> Result<(QueryResult, BundleSources, PartIssuer), HttpError> {
     let selection = resolve_selection(state, principal, Permission::Investigate, &request.selection).await?;
+    let window = selection.window();
     let redaction = Redaction { types: request.redacted_types.clone(), robots: request.redacted_robots.clone() };
     // A misspelled name would disclose the payloads that it was meant to withhold.
     let prefetch = prefetch.filter(|_| redaction == Redaction::default());
@@ -213,6 +231,7 @@ pub(crate) async fn gather_export(
     for name in &request.redacted_robots {
         crate::lookup::find_robot(&control_state, name)?;
     }
+    check_window(state, &request.selection, window)?;
     check_redacted_types(result.get_answer(), &request.redacted_types)?;
     audit_other_sites(state, principal, "export", result.get_answer()).await?;
     Ok((result, log, issuer))

@@ -20,7 +20,7 @@ use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::query::resolve_selection;
+use crate::query::{check_window, resolve_selection};
 use crate::{AppState, HttpError, Json, Principal};
 
 const MAX_REPORT_TEXT_BYTES: usize = 100_000;
@@ -113,12 +113,15 @@ async fn verify_selection(
     Json(request): Json<SelectionBody>,
 ) -> Result<Json<Verification>, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
+    let window = selection.window();
     state.record_audit(&principal, "verify", Some(&selection.site), &request).await?;
     let describe = |_: &[u8], outcome: Result<VerifiedBundle, VerifyError>| match outcome {
         Ok(bundle) => describe_verification(&bundle),
         Err(error) => Verification { error: Some(error.to_string()), ..Verification::default() },
     };
-    export_and_verify(&state, principal, "verify", selection, describe).await.map(Json)
+    let response = export_and_verify(&state, principal, "verify", selection, describe).await.map(Json)?;
+    check_window(&state, &request.selection, window)?;
+    Ok(response)
 }
 
 /// Returns a ZIP archive of `report.html` and `incident.cbb`, the bundle whose hash the report states.
@@ -129,6 +132,7 @@ async fn export_report(
     Json(request): Json<ReportRequest>,
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
+    let window = selection.window();
     // A report names the causes of its key events.
     let selection = cbb_evidence::Selection { include_all_context: true, ..selection };
     validate_contents(&request.contents)?;
@@ -147,5 +151,7 @@ async fn export_report(
         let map = geojson.map(|text| serde_json::from_str(&text)).transpose().map_err(HttpError::internal)?;
         respond_with_report(&convert_report(&request.contents, &bundle, "incident.cbb", bytes, map.as_ref())?)
     };
-    export_and_verify(&state, principal, "export", selection, respond).await?
+    let response = export_and_verify(&state, principal, "export", selection, respond).await??;
+    check_window(&state, &request.selection, window)?;
+    Ok(response)
 }

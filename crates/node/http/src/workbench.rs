@@ -24,7 +24,7 @@ use utoipa_axum::routes;
 
 use crate::compression::compress_response;
 use crate::lookup::find_site;
-use crate::query::resolve_selection;
+use crate::query::{check_window, resolve_selection};
 use crate::{AppState, HttpError, Json, Principal, Query};
 
 /// The map of a site that has none.
@@ -46,8 +46,12 @@ async fn run_audited_query(
     request: &SelectionBody,
 ) -> Result<QueryResult, HttpError> {
     let selection = resolve_selection(state, principal, Permission::Investigate, &request.selection).await?;
+    let window = selection.window();
     let audit = state.record_audit(principal, action, Some(&request.selection.site), request);
-    Ok(tokio::try_join!(audit, async { Ok(principal.open_queries(state).run_query(selection).await?) })?.1)
+    let ((), result) =
+        tokio::try_join!(audit, async { Ok(principal.open_queries(state).run_query(selection).await?) })?;
+    check_window(state, &request.selection, window)?;
+    Ok(result)
 }
 
 /// Returns a selection's coverage and its events without payloads, as binary columns.

@@ -179,3 +179,92 @@ async fn node_without_a_replica_saves_listed_events_past_a_silent_replica() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn node_that_is_catching_up_reads_no_window_in_a_replaced_time_zone() {
+    let cluster = start_with_robots(crate::node_faults::FAULT_SETTING, &[]).await;
+    let client = cluster.nodes.client().with_single_endpoint(0);
+    let body = json!({"selection": {"site": "plant", "from": "2027-01-01T09:00:00", "to": "2027-01-01T09:00:30"}});
+    let query_window_start = async || {
+        let mut response = client.send_request(&cbb_api::Request::post("/v1/query", &body)).await.ok()?;
+        let answer: Value = serde_json::from_slice(&response.read_to_end().await.ok()?).unwrap();
+        (answer["registry_confirmed"] == true).then(|| answer["from"].as_str().unwrap().parse::<Timestamp>().unwrap())
+    };
+    wait_until("node-1 knows the site", query_window_start).await;
+    cluster.nodes.kill_node(0).await.unwrap();
+    cluster.run("site update plant --time-zone Asia/Tokyo").await.assert_success();
+    let faults = cbb_fleet_simulator::NodeFaults { sync_delay_ms: 500, ..Default::default() };
+    crate::node_faults::set_faults(&cluster, 0, faults);
+    cluster.nodes.start_node(0).await.unwrap();
+    let start = wait_until("node-1 has a confirmed answer", query_window_start).await;
+    assert_eq!(start.to_string(), "2027-01-01T00:00:00Z");
+}
+
+#[tokio::test]
+async fn robot_is_covered_if_the_replica_that_is_read_has_later_receipts_than_the_one_that_is_searched() {
+    use crate::ingest::raw_robot::RawRobot;
+    use cbb_format::system::SystemEvent;
+    const EVENT_COUNT: u64 = 150;
+    let cluster = start_with_robots(crate::node_faults::FAULT_SETTING, &[]).await;
+    // The index lookup of one of two robots is left to another replica.
+    let mut robots = [RawRobot::enroll(&cluster, "cart").await, RawRobot::enroll(&cluster, "tug").await];
+    let list_segments = |robot: &RawRobot, last| Vec::from_iter((2..=last).map(|it| robot.build_segment(it, it)));
+    let mut connections = Vec::new();
+    for robot in &mut robots {
+        robot.record_events(EVENT_COUNT as usize, "");
+        let mut connection = robot.connect(0).await;
+        connection.upload_all(std::slice::from_ref(&robot.genesis_segment)).await;
+        wait_until("node-1 has a confirmed time", async || connection.fetch_anchor(0).await).await;
+        connections.push(connection);
+    }
+    let query_node = async |index: usize, from: Timestamp, to: Timestamp| {
+        let body = json!({"selection": {"site": "plant", "from": from, "to": to, "types": ["tick"]}});
+        let client = cluster.nodes.client().with_single_endpoint(index);
+        serde_json::from_slice::<Value>(&client.fetch_bytes(&cbb_api::Request::post("/v1/query", &body)).await.ok()?)
+            .ok()
+    };
+
+    // Only node-1 receives the unanchored events before the window.
+    for (index, peers) in [(0, &[1, 2][..]), (1, &[0]), (2, &[0])] {
+        let get_address = |&peer| cluster.nodes.get_node_config(peer).listen_address.to_string();
+        let cuts = serde_json::from_value(peers.iter().map(|peer| (get_address(peer), "silent")).collect()).unwrap();
+        crate::node_faults::set_faults(&cluster, index, cbb_fleet_simulator::NodeFaults { cuts, ..Default::default() });
+    }
+    wait_until("node-1 is cut off", async || {
+        (query_node(0, Timestamp::UNIX_EPOCH, Timestamp::now()).await?["fork_absence_confirmed"] == false).then_some(())
+    })
+    .await;
+    for (robot, connection) in robots.iter().zip(&mut connections) {
+        for segment in list_segments(robot, EVENT_COUNT + 2) {
+            let message = cbb_protocol::robot::RobotMessage::Segment { is_expedited: true };
+            connection.send_message(&message, Some(segment)).await;
+        }
+    }
+    wait_until("node-1 has stored the events", async || {
+        (query_node(0, Timestamp::UNIX_EPOCH, Timestamp::now()).await?["event_count"] == 2 * EVENT_COUNT).then_some(())
+    })
+    .await;
+    let time = Timestamp::now() + jiff::SignedDuration::from_secs(1);
+    cluster.nodes.kill_node(0).await.unwrap();
+    (0..3).for_each(|index| crate::node_faults::set_faults(&cluster, index, Default::default()));
+    for robot in &mut robots {
+        let mut connection = robot.connect(1).await;
+        let min_time = time.as_nanosecond() as i64 + cbb_format::NANOSECONDS_PER_SECOND;
+        let fetch_anchor = async || connection.fetch_anchor(0).await.filter(|it| it.node_time.earliest > min_time);
+        let anchor = SystemEvent::Anchor(wait_until("an anchor is after the window", fetch_anchor).await);
+        let boot = SystemEvent::Boot { last_sealed_sequence: EVENT_COUNT + 3 };
+        for (event, boot) in [(SystemEvent::Shutdown, 1), (boot, 2), (anchor, 2)] {
+            robot.record(event.get_type(), &event.encode(), |header| {
+                (header.boot, header.monotonic_time) = (boot, if boot == 2 { 0 } else { header.monotonic_time })
+            });
+        }
+        connection.upload_all(&list_segments(robot, EVENT_COUNT + 5)).await;
+    }
+    cluster.nodes.start_node(0).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    for index in 0..3 {
+        let query = async || query_node(index, time, time).await.filter(|it| it["fork_absence_confirmed"] == true);
+        let answer = wait_until("a quorum answers", query).await;
+        assert_eq!(answer["incomplete"], json!([]), "index={index}");
+    }
+}

@@ -166,6 +166,38 @@ fn bridge_is_elsewhere_only_if_the_next_pose_of_each_vehicle_is_known() {
     assert_eq!(answer.get_summary().unlocated, ["late", "omitted"]);
 }
 
+#[test]
+#[should_panic(expected = "the loaded entries decide")]
+fn known_issue_selected_bridge_is_unlocated_unless_a_later_pose_is_loaded() {
+    let mut robot = create_robot("bridge", |robot| {
+        record_reports(robot, &[(9000, None, Some(-30)), (15_000, None, Some(100))], &["first", "second"]);
+        robot.seal();
+        record_reports(robot, &[(20_000, None, Some(50))], &["first"]);
+    });
+    // The recorder reads no lookahead for a bridge without its history.
+    robot.segments.remove(0);
+    let list_unlocated = |robot| evaluate_all(&[robot], crate::location::select_disc()).get_summary().unlocated.clone();
+    let expected = list_unlocated(robot.clone());
+    robot.segments.pop();
+    assert_eq!(list_unlocated(robot), expected, "the loaded entries decide");
+}
+
+#[test]
+#[should_panic(expected = "the scope decides")]
+fn known_issue_trimming_to_a_scope_widens_an_interval() {
+    let robot = create_robot("cart", |robot| {
+        record_reports(robot, &[(20_000, None, None), (22_000, None, None)], &[]);
+        robot.seal();
+        add_departure(robot, at(25_000));
+    });
+    let answer = evaluate_all(&[robot], select(19_000, 21_000));
+    let (header, mut trimmed) = (answer.get_header(), answer.get_robots()[0].clone());
+    trimmed.trim_to_scope(header, &cbb_evidence::SiteScope::Sites([SITE.into()].into())).unwrap();
+    let scoped = cbb_evidence::assemble(header.clone(), vec![trimmed]).unwrap();
+    let [actual, expected] = [&scoped, &answer].map(|it| it.events().next().unwrap().interval());
+    assert_eq!(actual, expected, "the scope decides");
+}
+
 fn add_departure(robot: &mut Robot, time: i64) {
     let stays = [(SITE, START, Some(time)), ("south", time, None)];
     robot.record.placements = stays.map(|(site, from, to)| Placement { site: site.into(), from, to }).into();
