@@ -7,13 +7,12 @@
 **Cause.** A latched message from before the node's start is dated at its arrival, which follows the span of the restart.
 
 **Fix.** `open_input` says whether the input was open before. If so, such a message ends a short incomplete span, and is
-confirmed 2 s later. Stating its age
+confirmed 2 s later. It is still listed twice, because the node cannot know what its previous run recorded. Stating its age
 was rejected: a map from the morning would make the whole day incomplete. A first start declares nothing, because an overflow
 makes other producers' retained values unknown.
 
-At a clean stop, the node now stores each durable message's publisher and source timestamp under `ROS_HOME`. The next run only confirms
-such a message, and deletes its file. A file that outlasted a crash could confirm a later entry of a node with the same name, so the message is still repeated
-after a crash, as is a history of several messages.
+809ca892 stored each durable message's publisher and timestamp in a file at a clean stop, and the next run only confirmed it. An independent
+test of that change, by a model, restored the robot's directory from an earlier copy: the node then confirmed a replaced map in a covered span.
+A latched pose was also not restated, which left a parked robot `unlocated`. Both are worse than a repetition in an incomplete span, so it was undone.
 
-**Test.** `test_restarted_node_records_only_a_new_latched_message`, `test_latched_message_is_repeated_only_in_an_incomplete_span`, which now
-deletes those files, and `test_known_issue_crashed_node_repeats_a_latched_message`.
+**Test.** `test_latched_message_is_repeated_only_in_an_incomplete_span`.

@@ -44,8 +44,7 @@ BEST_EFFORT = QoSProfile(depth=10, reliability=ReliabilityPolicy.BEST_EFFORT)
 
 
 @pytest.fixture(autouse=True)
-def restrict_discovery(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
-    monkeypatch.setenv("ROS_HOME", str(tmp_path))
+def restrict_discovery(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("ROS_AUTOMATIC_DISCOVERY_RANGE", "LOCALHOST")
     monkeypatch.setenv("ROS_DOMAIN_ID", str(1 + os.getpid() % 100))
     monkeypatch.setenv("AMENT_PREFIX_PATH", sys.prefix)
@@ -538,7 +537,6 @@ def test_latched_message_is_repeated_only_in_an_incomplete_span(fleet: Fleet, no
     recorder = start_recorder(fleet, "/repeated")
     assert is_event_covered(0)
     stop_process(recorder)
-    shutil.rmtree(Path(os.environ["ROS_HOME"], "cbb"), ignore_errors=True)
     # The pause separates the repetition from the span of the restart.
     with pause_process(publisher):
         instant = datetime.now(UTC)
@@ -839,41 +837,17 @@ def test_known_issue_rare_best_effort_message_uncovers_earlier_time(
     assert not query_instant(fleet, node, instant).incomplete
 
 
-def test_restarted_node_records_only_a_new_latched_message(fleet: Fleet, node: Any) -> None:
-    def run_node(expected_count: int) -> None:
-        topic_recorder = TopicRecorder(node, remove_status_timeout(recorder), ["/stop"])
-        topic_recorder.open_inputs()
-        topic_recorder.check_recorder()
-
-        def is_in_force() -> bool:
-            topic_recorder.check_recorder()
-            is_saved = len(list_texts(fleet.list_events())) >= expected_count
-            return is_saved and list_unconfirmed_topics(fleet, node) == []
-
-        spin_until(node, "it is in force", is_in_force)
-        topic_recorder.check_recorder()
-        recorder.flush()
-        topic_recorder.close()
-        recorder.close_input()
-        assert list_texts(fleet.list_events()) == ["pressed"] * expected_count
-
+@pytest.mark.xfail(reason="the node keeps no state", raises=AssertionError, strict=True)
+def test_known_issue_restarted_node_repeats_a_latched_message(fleet: Fleet, node: Any) -> None:
     publisher = node.create_publisher(String, "/stop", LATCHED)
+    publisher.publish(String(data="pressed"))
     with cbb.Recorder.connect(fleet.start_agent("cart")[1]) as recorder:
-        for message_count in [1, 2]:
-            publisher.publish(String(data="pressed"))
-            run_node(message_count)
-            run_node(message_count)
-
-
-@pytest.mark.xfail(
-    reason="only a clean stop leaves a checkpoint", raises=AssertionError, strict=True
-)
-def test_known_issue_crashed_node_repeats_a_latched_message(fleet: Fleet, node: Any) -> None:
-    node.create_publisher(String, "/crash", LATCHED).publish(String(data="pressed"))
-    recorder = start_recorder(fleet, "/crash")
-    wait_for_text(fleet, "pressed")
-    recorder.kill()
-    wait_until("it is declared", lambda: list_unconfirmed_topics(fleet, node) is None)
-    fleet.start_process(*recorder.args)
-    wait_until("it is in force", lambda: list_unconfirmed_topics(fleet, node) == [])
+        for _ in range(2):
+            proxy = mock.Mock(wraps=recorder)
+            topic_recorder = TopicRecorder(node, proxy, ["/stop"])
+            topic_recorder.open_inputs()
+            spin_until(node, "it is recorded", lambda proxy=proxy: proxy.record.call_count)
+            topic_recorder.close()
+            recorder.close_input()
+    query_instant(fleet, node, datetime.now(UTC))
     assert list_texts(fleet.list_events()) == ["pressed"]

@@ -74,7 +74,6 @@ class TopicRecorder:
         if not is_discovery_complete and not all(map(self._node.count_publishers, self.topics)):
             self._report_loss(self.topics, self._start_time)
         self._readers.clear()
-        self._retained_entries.write_checkpoint()
 
     def check_recorder(self) -> None:
         """Find the schemas and latched messages that must be recorded again, or confirmed.

@@ -12,7 +12,6 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from cbb import CbbError, Receipt, Recorder
-from cbb.ros2.latched_checkpoint import take_message_id, write_message_id
 from cbb.ros2.schemas import read_definition
 
 RETRY_INTERVAL_SECONDS = 2.0
@@ -30,8 +29,6 @@ class _Entry:
     """None if the entry stands for no event of the present chain."""
     is_current: bool
     """It is the whole message, and no later one of its topic can have been lost."""
-    message_id: str | None
-    """Identifies the publication across runs of the node."""
     attempt_time: float = 0.0
     is_refused: bool = False
     max_sequence: int | None = None
@@ -57,31 +54,10 @@ class RetainedEntries:
         record: EntryRecorder,
         publication_time: float | None = None,
         is_current: bool = False,
-        message_id: str | None = None,
     ) -> Receipt | None:
-        """Call `record` now, and again if its entry is refused before another replaces it.
-
-        If the previous run has recorded `message_id`, its entry is confirmed instead.
-        """
-        is_first = (event_type, source) not in self._entries
-        entry = _Entry(record, publication_time, is_current, message_id)
-        self._entries[event_type, source] = entry
-        if (
-            is_first
-            and message_id
-            and self._status
-            and take_message_id(self._status["chain"], event_type, source) == message_id
-        ):
-            entry.is_durable = entry.needs_confirmation = True
-            return None
+        """Call `record` now, and again if its entry is refused before another replaces it."""
+        entry = self._entries[event_type, source] = _Entry(record, publication_time, is_current)
         return self._attempt_recording(event_type, entry, None)
-
-    def write_checkpoint(self) -> None:
-        """Store the `message_id` of each durable entry for the next run."""
-        self.poll_status()
-        for (event_type, source), entry in self._entries.items():
-            if self._status and entry.message_id and entry.is_durable and not entry.is_refused:
-                write_message_id(self._status["chain"], event_type, source, entry.message_id)
 
     def record_schema(self, topic: str, type_name: str) -> None:
         """Record the definition of `type_name` as the schema of the event type `topic`."""

@@ -53,7 +53,6 @@ class Message:
     is_latched: bool
     precedes_restart: bool
     """It is older than `time`, and the node's previous run can have recorded it."""
-    source_timestamp: int
 
 
 @dataclasses.dataclass
@@ -199,12 +198,7 @@ class TopicReader:
         self._last_message_time = timing.earliest_time
         precedes_restart = timing.is_history and self._is_restart
         return Message(
-            timing.event_time,
-            sample.payload,
-            publisher_id,
-            is_latched,
-            precedes_restart,
-            sample.info["source_timestamp"],
+            timing.event_time, sample.payload, publisher_id, is_latched, precedes_restart
         )
 
     def _is_copy(self, sample: _Sample, own_offer: Offer | None, is_latched: bool) -> bool:
@@ -266,9 +260,8 @@ class TopicReader:
             )
 
         is_whole = len(message.payload) <= MAX_PAYLOAD_BYTES
-        message_id = f"{message.publisher_id.hex()} {message.source_timestamp}"
         self._retained_entries.record_entry(
-            self._topic, source, record_entry, message.time, is_whole, message_id
+            self._topic, source, record_entry, message.time, is_current=is_whole
         )
 
     def _decode_message(self, message: Message) -> Any:
