@@ -2331,6 +2331,15 @@ def verify_path(path: list[PathStep], entries: dict[Token, Entry]) -> list[Entry
     return steps
 
 
+def can_predate(entry: Entry, previous_step: Entry) -> bool:
+    """Returns whether the event of `entry` can have happened before `previous_step` of a path."""
+    if any(citation.token == previous_step.get_token() for citation in entry.citations):
+        return False
+    is_comparable = entry.boot == previous_step.boot and entry.delay < 255
+    elapsed = max(entry.monotonic_time - previous_step.monotonic_time, 0) if is_comparable else 0
+    return entry.delay * DELAY_UNIT_NS > elapsed
+
+
 def find_retained_entries(robot: Robot, header: Header) -> list[Entry]:
     def list_latest(entries: Iterable[Entry]) -> Iterable[Entry]:
         return {(e.type, e.source.partition("mcap_times=")[0]): e for e in entries}.values()
@@ -2999,7 +3008,10 @@ def describe_events(report: Report) -> Iterator[Statement]:
     yield from state_count("proven", "resolved_citations", citations["resolved"], text)
     if path := report.header.path:
         names = {entry.hash: f"{name}:{entry.sequence} ({entry.type})" for name, entry in events}
-        text = f"{names[path[0].hash]} happened before {names[path[-1].hash]}, by a hash path of "
+        steps = {entry.hash: entry for _, entry in events}
+        is_delayed = len(path) > 1 and can_predate(steps[path[-1].hash], steps[path[-2].hash])
+        verb = "was recorded" if is_delayed else "happened"
+        text = f"{names[path[0].hash]} {verb} before {names[path[-1].hash]}, by a hash path of "
         yield Statement("proven", "path", f"{text}{format_count(len(events), 'event')}.")
 
     text = "Times rest on the recorder's clocks, and between anchors on the robots' monotonic "

@@ -21,6 +21,7 @@ import { saveBundle } from "./export-dialog.js";
  * @property {"happened_before" | "happened_after" | "earlier_by_time" | "later_by_time" | "unknown"} relation
  * @property {string | null} time_basis
  * @property {boolean} proven_by_hashes
+ * @property {boolean} possibly_delayed
  * @property {boolean} search_complete
  * @property {("start" | "citation" | "chain" | "chain_with_omissions")[]} edges
  * @property {EventRow[]} path
@@ -56,12 +57,15 @@ function renderVerdict(response, pair) {
       [earlier, " was recorded before ", later, "."],
       "The hashes prove the order in which a bridge observed messages. The vehicles signed none of the observed steps.",
     ];
-  } else if (path.some((event) => event.observed)) {
+  } else if (response.possibly_delayed || path.some((event) => event.observed)) {
+    const qualification = path.some((event) => event.observed)
+      ? "Observed messages can have been sent in another order than they were recorded in."
+      : "The last event can have been recorded late, so it can have happened first.";
     verdict = [
       "success",
       "✓ Recording order proven by hashes",
       [earlier, " was recorded before ", later, "."],
-      "This depends on no clock. Observed messages can have been sent in another order than they were recorded in.",
+      `This depends on no clock. ${qualification}`,
     ];
   } else if (path.length > 0) {
     verdict = [

@@ -136,7 +136,7 @@ fn describe_ancestors(response: &AncestorsResponse, table: &EventTable, events: 
 }
 
 fn describe_relation(first: &str, second: &str, response: &RelationResponse, path: &str, is_observed: bool) -> String {
-    let verb = if is_observed { "was recorded" } else { "happened" };
+    let verb = if is_observed || response.possibly_delayed { "was recorded" } else { "happened" };
     let basis = response.time_basis.as_deref().unwrap_or_default().replace('_', " ");
     let path_basis = match response.proven_by_hashes {
         true => "along this hash path",
@@ -160,6 +160,12 @@ fn describe_relation(first: &str, second: &str, response: &RelationResponse, pat
     if is_observed {
         text +=
             "\nThe path has observed events, which can have happened in another order than they were recorded in.\n";
+    }
+    if response.possibly_delayed {
+        text += "\nThe last event can have been recorded late, so it can have happened before the others.\n";
+    }
+    if response.time_basis.is_some() {
+        text += "Inside an `overflow` span, an event that waited can precede its bounds.\n";
     }
     if response.edges.iter().any(|edge| edge == "chain_with_omissions") {
         text += "\nSome entries between two steps of one chain are missing or were not read, and could hide a fork.\n";

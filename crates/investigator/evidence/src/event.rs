@@ -256,6 +256,16 @@ impl<'a> Event<'a> {
         Some(Self::new(self.answer, id))
     }
 
+    /// Returns whether this event can have happened before `previous_step`, which precedes it on a hash path.
+    pub fn can_predate(&self, previous_step: &Self) -> bool {
+        let (header, previous) = (self.header(), previous_step.header());
+        // The greatest delay also stands for every longer one.
+        let is_comparable = header.boot == previous.boot && header.flags.delay != cbb_format::EntryDelay::MAX;
+        let elapsed_ns = if is_comparable { header.monotonic_time.saturating_sub(previous.monotonic_time) } else { 0 };
+        header.flags.delay.to_nanoseconds().unsigned_abs() > elapsed_ns
+            && self.citations().all(|citation| citation.target != Some(previous_step.id))
+    }
+
     /// Returns the time from the target of `citation` to this entry, if that target was read for it and is not hidden.
     pub fn compute_delay(&self, citation: &EventCitation<'_>) -> Option<Delay> {
         let target = Some(Self::new(self.answer, citation.target?)).filter(|target| !target.is_hidden())?;

@@ -140,6 +140,8 @@ struct RelationFields {
     search_complete: bool,
     /// Whether an unbroken path of hashes proves the relation.
     proven_by_hashes: bool,
+    /// Whether the last event of the path can have happened before the step that precedes it.
+    possibly_delayed: bool,
     /// How each step of the path follows from the one before.
     edges: Vec<EdgeKind>,
 }
@@ -179,12 +181,14 @@ impl Question {
                 if is_doubtful {
                     (relation.kind, relation.path) = (RelationKind::Unknown, Vec::new());
                 }
+                let last_steps = relation.path.last_chunk().map(|it| it.map(|step| answer.get_event_by_id(step.node)));
                 let fields = RelationFields {
                     relation: relation.kind,
                     time_basis: relation.time_basis,
                     time_zone,
                     proven_by_hashes: !relation.path.is_empty()
                         && relation.path.iter().all(|step| step.edge != EdgeKind::ChainWithOmissions),
+                    possibly_delayed: last_steps.is_some_and(|[previous, last]| last.can_predate(&previous)),
                     search_complete: !relation.path.is_empty() || (is_exhaustive && !is_doubtful),
                     edges: relation.path.iter().map(|step| step.edge).collect(),
                 };

@@ -436,6 +436,10 @@ pub struct RelationResponse {
     /// Whether an unbroken path of hashes proves the relation. Across a `chain_with_omissions` edge, only
     /// the sequence numbers that the robot signed order the two steps.
     pub proven_by_hashes: bool,
+    /// Whether the last event of `path` can have waited while earlier steps were recorded. The relation is
+    /// then only the order of recording.
+    #[serde(default)]
+    pub possibly_delayed: bool,
     /// For each step of `path`: `start`, `citation`, `chain` or `chain_with_omissions`.
     pub edges: Vec<String>,
     /// From the earlier event to the later; empty if no hash path connects them.

@@ -231,12 +231,34 @@ async fn states_only_the_recording_order_of_observed_events() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the earlier event is called later")]
-async fn known_issue_backdated_event_is_not_called_later() {
+async fn states_only_the_recording_order_of_a_backdated_event() {
     let cluster = start_with_robots("", &["cart"]).await;
-    let events = [json!({"type": "brake"}), json!({"type": "obstacle", "age_ms": 3000})];
-    let receipts = record_with(&cluster, "cart", "", &events).await;
-    let command_line = format!("explain cart:{} cart:{}", receipts[1]["sequence"], receipts[0]["sequence"]);
-    let text = cluster.run(&command_line).await.assert_success().stdout;
-    assert!(!text.contains("happened after"), "the earlier event is called later");
+    let mut agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    let brake = agent.save_event(json!({"type": "brake"})).await;
+    let age_ms = 600_000;
+    let mut cases = Vec::new();
+    for (event, expected_verb) in [
+        (json!({"type": "obstacle", "age_ms": age_ms}), "was recorded"),
+        (json!({"type": "reaction", "age_ms": age_ms, "citations": [brake["token"]]}), "happened"),
+    ] {
+        cases.push((agent.save_event(event).await, expected_verb));
+    }
+    let brake = format!("cart:{}", brake["sequence"]);
+    // On a loaded machine, an event without an age can wait too.
+    let record_prompt_event = async || {
+        let receipt = agent.save_event(json!({"type": "stop"})).await;
+        let relation = explain(&cluster, &format!("{brake} cart:{}", receipt["sequence"])).await;
+        (relation["possibly_delayed"] == false).then_some(receipt)
+    };
+    cases.push((crate::harness::wait_until("an event has its own time", record_prompt_event).await, "happened"));
+    agent.finish().await;
+    for (receipt, expected_verb) in cases {
+        let event = format!("cart:{}", receipt["sequence"]);
+        for source in ["--proof path.cbb", "--bundle path.cbb --trust-root cluster/trust-root.json"] {
+            let text = cluster.run(&format!("explain {event} {brake} {source}")).await.assert_success().stdout;
+            assert!(text.starts_with(&format!("{event} {expected_verb} after {brake}")), "{text}");
+        }
+        let text = cluster.run("verify path.cbb --trust-root cluster/trust-root.json").await.assert_success().stdout;
+        assert!(text.contains(&format!("(brake) {expected_verb} before {event}")), "{text}");
+    }
 }

@@ -142,12 +142,14 @@ impl Report {
         if let (Some(first), Some(last)) = (answer.events().next(), answer.events().next_back())
             && !answer.get_header().path.is_empty()
         {
+            let is_delayed = answer.events().nth_back(1).is_some_and(|previous| last.can_predate(&previous));
+            let verb = if is_delayed { "was recorded" } else { "happened" };
             let [first, last] =
                 [first, last].map(|event| format!("{}:{} ({})", event.robot(), event.sequence(), event.event_type()));
             add(
                 &mut self.proven,
                 "path",
-                format!("{first} happened before {last}, by a hash path of {}.", format_count(answer.len(), "event")),
+                format!("{first} {verb} before {last}, by a hash path of {}.", format_count(answer.len(), "event")),
             );
         }
 

@@ -40,6 +40,16 @@ impl Suite {
         self.accept("radius-and-types", "A radius query with a type filter", 0, export(robots, selection));
         self.accept("excerpts", "Context entries as excerpts", 0, export(&record_busy_pair(20), select_reader()));
         self.accept("path", "A proof that one event happened before another", 0, export_path(robots));
+        let mut delayed = Robot::start("cart");
+        delayed.anchor(at(11_000));
+        for event_type in ["dispatch", "impact"] {
+            delayed.record(
+                at(11_500),
+                Input { delay: cbb_format::EntryDelay::from_nanoseconds(1), ..Input::new(event_type) },
+            );
+        }
+        delayed.seal();
+        self.accept("delayed-path", "A path whose last event can be late", 0, export_path(&[delayed]));
         let robots = [
             record_offline_boot("rebooted", -15 * SECOND, Robot::boot),
             record_offline_boot("restarted", -15 * SECOND, Robot::restart_agent),
