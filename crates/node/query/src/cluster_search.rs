@@ -59,8 +59,8 @@ impl Session {
         let sites = self.resolve_sites(&search.selections).await?;
         let deadline = Instant::now() + search.timeout;
         let mut candidate_count = match search.output {
-            // One match beyond the limit shows that there are more.
-            SearchOutput::Events { limit, .. } => limit + 1,
+            // One match beyond the limit shows that there are more. The others replace those that are ranked too high.
+            SearchOutput::Events { limit, .. } => limit + 1 + limit / 8,
             SearchOutput::Counts(_) => 0,
         };
         loop {

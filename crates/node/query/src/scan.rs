@@ -34,7 +34,7 @@ const ROUND_BLOCKS: usize = 64;
 /// The undated matches of a stream that are evaluated beyond the limit, because its branches interleave.
 const EXTRA_UNDATED_MATCHES: usize = 1024;
 
-/// An entry that matches, with an estimate of its time.
+/// An entry that matches, with the [rank](compute_rank) of its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Match {
     pub(crate) time: i64,
@@ -255,13 +255,13 @@ impl Service {
                 scan.remainder = progress.rest;
                 progress.unreadable.into_iter().for_each(|range| scan.unreadable.insert(range));
             }
-            best.add(self.find_matches(blocks).await?);
+            best.add(self.find_matches(blocks, best.is_newest_first).await?);
         }
         Ok((best.matches, scans.into_iter().map(|(_, scan)| scan).collect()))
     }
 
     /// Decodes `blocks`, in jobs of about [`ROUND_BYTES`].
-    async fn find_matches(&self, blocks: Vec<Candidates>) -> Result<Vec<Match>, ServiceError> {
+    async fn find_matches(&self, blocks: Vec<Candidates>, is_newest_first: bool) -> Result<Vec<Match>, ServiceError> {
         let (mut blocks, mut jobs) = (blocks.into_iter().peekable(), Vec::new());
         while blocks.peek().is_some() {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
@@ -274,8 +274,9 @@ impl Service {
                 for candidates in batch {
                     let StreamFilter { stream, window, is_forked, .. } = candidates.filter;
                     candidates.visit_matches(|entry, interval| {
-                        let (time, sequence) = (find_midpoint(interval, window), entry.header.sequence);
-                        let is_undated = is_forked && interval.earliest == i64::MIN;
+                        let (is_undated, sequence) =
+                            (is_forked && interval.earliest == i64::MIN, entry.header.sequence);
+                        let time = compute_rank(interval, window, is_newest_first || is_undated);
                         matches.push(Match { time, stream, sequence, is_forked, is_undated });
                     })?;
                 }
@@ -405,6 +406,12 @@ pub(crate) fn estimate_block_times(
     Ok(estimate_summary_times(blocks, policy)[before.len()])
 }
 
+/// Returns the best time in `window` that a match within `interval` can have. A wide estimate then only adds a candidate,
+/// which the evaluation rejects, and never drops a true one.
+fn compute_rank(interval: Interval, window: Window, is_newest_first: bool) -> i64 {
+    if is_newest_first { interval.latest.min(window.to) } else { interval.earliest.max(window.from) }
+}
+
 /// Returns the middle of the part of `interval` that is in `window`.
 pub(crate) fn find_midpoint(interval: Interval, window: Window) -> i64 {
     interval.earliest.max(window.from).midpoint(interval.latest.min(window.to))
@@ -520,6 +527,22 @@ mod tests {
         let actual = candidates.estimate_time(&candidates.block, 0, chain.entries[10].header.monotonic_time);
         let expected = create_interval(10, 200_000_000);
         assert_eq!(actual.intersect(expected), expected);
+    }
+
+    #[test]
+    fn wide_estimate_drops_no_match_that_can_be_the_best() {
+        let window = Window { from: 0, to: 1000 };
+        for (is_newest_first, wide) in [(true, Interval::new(i64::MIN, 600)), (false, Interval::new(400, i64::MAX))] {
+            let mut best = BestMatches { matches: Vec::new(), limit: 1, is_newest_first };
+            best.add([(1, wide), (2, Interval::new(500, 501))].map(|(robot, interval)| Match {
+                time: compute_rank(interval, window, is_newest_first),
+                stream: StreamKey { robot: RobotId(robot), chain: ChainId([1; 32]), class: StreamClass::Sealed },
+                sequence: 1,
+                is_forked: false,
+                is_undated: false,
+            }));
+            assert_eq!(best.matches[0].stream.robot, RobotId(1), "is_newest_first={is_newest_first}");
+        }
     }
 
     #[test]

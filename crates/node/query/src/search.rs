@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_causality::{Area, Region, ZoneMap};
-use cbb_evidence::{Answer, Event, Reason, Selection};
+use cbb_evidence::{Answer, Event, Interval, Reason, Selection};
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -228,7 +228,10 @@ impl Search {
             let (zone, interval) = (event.zone().unwrap_or_default(), event.interval());
             let site = self.selections.iter().zip(filters).find(|(selection, filter)| {
                 interval.overlaps(selection.window())
-                    && event.robot_record().iter_sites(interval).any(|site| site == selection.site)
+                    && event
+                        .robot_record()
+                        .iter_sites(interval.intersect(Interval::new(selection.from, selection.to)))
+                        .any(|site| site == selection.site)
                     && selection.accepts_robot(event.robot())
                     && filter.matches_header(event.event_type(), zone, event.pose(), event.is_urgent())
             });

@@ -177,9 +177,10 @@ impl SiteScan<'_> {
     }
 
     /// Keeps a robot's first reason, unless that is `not_sealed`, which every range up to the present has.
+    /// `replicas_unavailable` replaces any other, because only that one says that saved events can be missing.
     pub(crate) fn add_reason(&self, robot: &str, reason: Reason) {
         let reasons = &mut self.outcome.lock().reasons;
-        if reasons.get(robot).is_none_or(|known| *known == Reason::NotSealed) {
+        if reason == Reason::ReplicasUnavailable || reasons.get(robot).is_none_or(|known| *known == Reason::NotSealed) {
             reasons.insert(robot.into(), reason);
         }
     }

@@ -78,8 +78,12 @@ impl StreamIndex<'_> {
         let sequences = block.range.sequences;
         let later = SequenceRange::new(sequences.last + 1, SequenceRange::ALL.last);
         let has_anchor = |node: &Node| node.get_times().latest_beacon > Timestamp::MIN;
-        let is_inside_boot =
-            |next: &Node| next.get_summary().last.boot == block.first.boot && !block.anchors.is_empty();
+        // The clocks of a resent block that overlaps `block` would seem to run backwards.
+        let is_inside_boot = |next: &Node| {
+            next.get_summary().last.boot == block.first.boot
+                && !block.anchors.is_empty()
+                && next.get_sequences().first > sequences.last
+        };
         if let Some(next) = self.0.find(later, Order::Ascending, has_anchor)?.filter(is_inside_boot) {
             return Ok(vec![BlockSummary(next)]);
         }
