@@ -29,3 +29,8 @@ has an estimate, but the log does not bind a seal inside a run, so the holder of
 **Keeping the anchor was tried.** Retention kept the headers of the record with the last anchor before its cutoff, if a restart without a shutdown came before the
 next anchor. With no robot exempt from the comparison of counts, extended seeds 30000 and 30019 failed with and without it, and 30003 and 30013 only with it.
 Those were not traced, and the two builds had other differences. It also keeps headers past their rule, so it was removed.
+
+**Earlier windows.** Such a boot's last entries, and its `unclean_restart`, were in every earlier window, because they were read as the end of a boot. The lookup now reads
+nothing after a tombstone whose beacon is later than the window (`boot_whose_anchors_expired_is_in_no_window_before_them`). That excludes robots that are retired, forked, fixed,
+moved in the window or have several chains, and entries that are read as context. Attesting the tombstone's anchors would cover those, but the recorder's key alone could
+then shift witnessed events out of a covered window. The simulation's exemption therefore stays.

@@ -177,6 +177,13 @@ impl Service {
         let fork = skip_unreadable(self.store.find_fork(&status.key).await.map_err(ServiceError::from))?;
         search.is_fork_unreadable = fork.is_none();
         if let Some(fork) = fork.flatten() {
+            // The last common entry bounds the fork's span, which would otherwise reach into an earlier, expired window.
+            let common = SequenceRange::new(fork.sequence.saturating_sub(1), fork.sequence.saturating_sub(1));
+            if search.tombstones.overlaps(SequenceRange::new(0, common.last))
+                && self.can_read_entries(&status.key, common).await?
+            {
+                search.needed.insert(common);
+            }
             for record in [fork.held, fork.inserted] {
                 let SequenceRange { first, last } = record.get_summary().range.sequences;
                 search.needed.insert(SequenceRange::new(first, if record.is_tombstone() { first } else { last }));
@@ -479,18 +486,27 @@ fn look_up_window(
     }
     let delayed = SequenceSet::from_iter(delayed_blocks.iter().map(|it| it.range.sequences)).subtract(&undated);
     index.find_anchors(delayed.get_ranges())?.iter().chain(delayed.get_ranges()).for_each(|it| needed.insert(*it));
+    // Entries after a deleted beacon from after the window can have lost their anchors, and would then seem to be in it.
+    // A retired robot, which accepts no seals, needs them to show that it went on recording.
+    if let Some(last) = run.last().filter(|it| it.flags.intersects(SummaryFlags::EXPIRED) && !has_branches)
+        && matches!(subject.need, Need::Window { accepts_seals: true })
+        && last.anchors.iter().any(|anchor| anchor.proven_earliest > add_max_delay(scope.window).to)
+    {
+        needed.remove(SequenceRange::new(last.range.sequences.last + 1, SequenceRange::ALL.last));
+    }
     let has_loss = !losses.is_empty();
     index.find_anchors(&losses)?.into_iter().chain(losses).for_each(|range| needed.insert(range));
     if needs_window && subject.needs_genesis {
         needed.insert(SequenceRange::new(0, 0));
     }
+    let tombstones = crate::expiry::shrink_tombstones(&mut needed, &summaries);
     let is_stored = |summary: &Summary| !summary.flags.intersects(SummaryFlags::EXPIRED);
     if matches!(subject.need, Need::OutOfService) && !run.iter().copied().all(is_stored) {
-        // Only an entry shows that the robot went on recording, and retention keeps the last one of a chain.
-        let head = status.ranges.iter().map(|range| range.sequences.last).max().unwrap_or(0);
-        needed.insert(SequenceRange::new(head, head));
+        // Only an entry shows that the robot went on recording, and retention keeps the last one of a branch.
+        let heads = status.ranges.iter().rev().map(|range| range.sequences.last);
+        let head_count = if status.is_forked { usize::MAX } else { 1 };
+        heads.take(head_count).for_each(|head| needed.insert(SequenceRange::new(head, head)));
     }
-    let tombstones = crate::expiry::shrink_tombstones(&mut needed, &summaries);
     let estimate_payload_bytes = |summary: &&Summary| {
         let sequences = summary.range.sequences;
         let needed_parts = needed.get_ranges().iter().filter_map(|range| range.intersect(&sequences));

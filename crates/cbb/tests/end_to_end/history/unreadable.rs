@@ -38,9 +38,93 @@ async fn retired_robot_has_its_last_pose_and_is_named_after_expiry() {
     assert_eq!(run_query(&cluster, &incident.selection).await["last_poses"][0]["pose"]["x"], 3.0);
 
     advance_clocks(&cluster, 40).await;
-    cluster.run("retention set --other-types --max-age 30d").await.assert_success();
-    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    expire_old_entries(&cluster).await;
     assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), ["cart expired"]);
+}
+
+/// Deletes all that was received before the clocks were advanced by 40 days.
+async fn expire_old_entries(cluster: &TestCluster) {
+    cluster.run("retention set --other-types --max-age 30d").await.assert_success();
+    assert!(run_job(cluster, "retention apply", "deleted_entries").await > 0);
+}
+
+#[tokio::test]
+async fn retired_robot_is_named_after_the_expiry_of_its_shorter_branch() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    super::formats::copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
+    record_with(&cluster, "cart", "", &vec![json!({"type": "tick"}); 10_000]).await;
+    advance_clocks(&cluster, 40).await;
+    expire_old_entries(&cluster).await;
+    cluster.run("robot retire cart").await.assert_success();
+    let mut agent = crate::robot_session::RunningAgent::start(&cluster, "image", "");
+    // Anchors on both sides separate the window from the fork and from the head of its branch.
+    let wait_for_anchor = async || {
+        let from = get_shifted_time(40) + jiff::SignedDuration::from_secs(3);
+        let options = format!("--site plant --from {from} --to {} --type cbb.anchor", get_shifted_time(41));
+        let probe = async || (run_query(&cluster, &options).await["event_count"] != 0).then_some(());
+        wait_until("a later anchor is saved", probe).await;
+    };
+    wait_for_anchor().await;
+    let start = get_shifted_time(40);
+    agent.save_event(json!({"type": "tow"})).await;
+    let end = get_shifted_time(40);
+    wait_for_anchor().await;
+    agent.finish().await;
+    advance_clocks(&cluster, 80).await;
+    expire_old_entries(&cluster).await;
+    let selection = format!("--site plant --from {start} --to {end}");
+    let search = cluster.run(&format!("search {selection} --type tow --format json")).await.parse_json();
+    assert_eq!(list_field(&search["possibly_incomplete"], "robot"), ["cart"]);
+    for answer in [run_query(&cluster, &selection).await, export_and_verify(&cluster, &selection).await] {
+        let ends = list_field(&answer["incomplete"], "to").into_iter().map(|time| time.parse().unwrap());
+        assert_eq!(ends.max(), Some(end), "{}", answer["incomplete"]);
+    }
+}
+
+#[tokio::test]
+async fn boot_whose_anchors_expired_is_in_no_window_before_them() {
+    for settings in [DIRECTORY_ARCHIVE, NO_ARCHIVE] {
+        let cluster = start_with_robots(settings, &["cart"]).await;
+        let incident = Incident::record(&cluster, &[json!({"type": "stop"})]).await;
+        crate::investigation::wait_for_event_age(&cluster, "--include-system", 3).await;
+        // The run ends without a shutdown, and retention keeps only its last entry.
+        let mut agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+        for _ in 0..5 {
+            agent.save_event(json!({"type": "brake", "urgent": true, "pose": {"x": 0, "y": 0, "heading": 0}})).await;
+        }
+        agent.kill().await;
+        advance_clocks(&cluster, 40).await;
+        record_with(&cluster, "cart", "", &[]).await;
+        expire_old_entries(&cluster).await;
+        for area in ["", "--near 0,0,5"] {
+            let selection = format!("{} {area} --include-system", incident.selection);
+            let answer = run_query(&cluster, &selection).await;
+            assert_eq!((&answer["event_count"], list_reasons(&answer)), (&json!(0), vec!["cart expired".into()]));
+            assert_eq!(list_reasons(&export_and_verify(&cluster, &selection).await), ["cart expired"]);
+            let count = cluster.run(&format!("search {selection} --count --format json")).await.parse_json();
+            assert_eq!(count["total_count"], 0);
+        }
+    }
+}
+
+#[tokio::test]
+async fn expired_window_before_a_fork_is_not_forked() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let incident = Incident::record(&cluster, &[json!({"type": "stop"})]).await;
+    crate::investigation::wait_for_event_age(&cluster, "--include-system", 3).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    advance_clocks(&cluster, 40).await;
+    for _ in 0..3 {
+        record_with(&cluster, "cart", "", &[]).await;
+    }
+    super::formats::copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
+    for directory in ["cart", "image"] {
+        record_with(&cluster, directory, "", &[json!({"type": "start"})]).await;
+    }
+    expire_old_entries(&cluster).await;
+    assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), ["cart expired"]);
+    assert_eq!(list_reasons(&export_and_verify(&cluster, &incident.selection).await), ["cart expired"]);
 }
 
 #[tokio::test]
