@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cbb_api::access::Permission;
 use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, RefusedSegment, SalvageRequest, SalvageResponse};
 use cbb_replica::SubmitError;
-use cbb_server::history::{ExpiryMatch, find_diverged_sequence, match_expired_entries};
+use cbb_server::history::{ExpiryMatch, match_expired_entries};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
@@ -75,9 +75,5 @@ async fn salvage_segments(
             Err(SubmitError::Unavailable(cause)) => return Err(HttpError::unavailable(cause)),
         }
     }
-    let diverged_sequence = match request.spool_end {
-        Some(end) => find_diverged_sequence(&state.node, robot.id, end).await.map_err(HttpError::unavailable)?,
-        None => None,
-    };
-    Ok(Json(SalvageResponse { refused, diverged_sequence }))
+    Ok(Json(SalvageResponse { refused }))
 }

@@ -58,7 +58,6 @@ pub use digests::DigestMatch;
 pub use error::{DamageKind, DamageReport, StoreError};
 pub use insert::InsertOutcome;
 pub use locate::ProvenRange;
-pub use range_clocks::can_precede;
 pub use read::RecordPage;
 pub use scrub::ScrubProgress;
 pub use stats::{DiskHealth, StoreStats};

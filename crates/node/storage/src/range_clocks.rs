@@ -13,7 +13,7 @@ use crate::tables::Tables;
 use crate::{Fork, Store, StoreError};
 
 /// Whether one chain can have an entry with the clocks `earlier` before one with `later`.
-pub fn can_precede(earlier: &ClockReading, later: &ClockReading) -> bool {
+pub(crate) fn can_precede(earlier: &ClockReading, later: &ClockReading) -> bool {
     earlier.hlc < later.hlc && (earlier.boot, earlier.monotonic_time) <= (later.boot, later.monotonic_time)
 }
 

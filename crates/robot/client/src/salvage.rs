@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use bytes::Bytes;
-use cbb_format::{ChainId, ClockReading, Segment, SequenceRange, SequenceSet};
+use cbb_format::{ChainId, Segment, SequenceRange, SequenceSet};
 use cbb_platform::Platform;
 
 use crate::enrollment::decode_genesis;
@@ -107,24 +107,6 @@ impl SalvagedSpool {
     /// Whether the newest journal is missing or ends in a bad sector, so that an unknown number of entries is lost.
     pub fn is_end_lost(&self) -> bool {
         self.contents.is_end_lost()
-    }
-
-    /// Returns the chain and the sequences of the last sealed entries that no time anchor dates, and the clocks of the last one.
-    /// Returns `None` if there are none, or if the robot can have sealed later entries that are lost.
-    pub fn find_unanchored_end(&self) -> Option<(ChainId, SequenceRange, ClockReading)> {
-        let state = self.contents.chain_state.as_ref().filter(|_| !self.is_end_lost())?;
-        let frames = self.contents.files.iter().flat_map(|(name, file)| file.frames.iter().map(|it| (*name, it)));
-        let mut frames = Vec::from_iter(frames.filter(|(_, frame)| frame.descriptor.chain == state.last_seal.chain));
-        frames.sort_by_key(|(_, frame)| frame.descriptor.range.sequences);
-        let boots = frames.chunk_by(|(_, left), (_, right)| left.descriptor.boot == right.descriptor.boot);
-        let unanchored_boots = boots.rev().take_while(|frames| {
-            let (name, frame) = frames[frames.len() - 1];
-            let segment =
-                self.directory.read_segment(name, frame).ok().flatten().and_then(|it| Segment::parse(it).ok());
-            segment.is_none_or(|it| it.seals.iter().all(|seal| seal.body.time_estimate.is_none()))
-        });
-        let first = unanchored_boots.last()?[0].1.descriptor.range.sequences.first;
-        Some((state.last_seal.chain, SequenceRange::new(first, state.last_seal.sequence), (&state.last_header).into()))
     }
 
     /// Returns the entries after the last seal, as a segment without a seal.

@@ -1,6 +1,5 @@
 //! Segments taken from the spool of a wrecked robot.
 
-use cbb_format::{ChainId, ClockReading};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,23 +19,6 @@ pub struct SalvageRequest {
     /// Also saves segments that appear to be copies of entries that retention has deleted. By default they are refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_expired: bool,
-    /// Asks for [`SalvageResponse::diverged_sequence`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub spool_end: Option<SpoolEnd>,
-}
-
-/// The last entry that a robot sealed in a spool, if its boot has no time anchor.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct SpoolEnd {
-    /// The entry's chain.
-    #[schema(value_type = String)]
-    pub chain: ChainId,
-    /// The entry's position in that chain.
-    pub sequence: u64,
-    /// The entry's `boot`, `monotonic_time`, `wall_time` and `hlc`, as integers.
-    #[schema(value_type = Object)]
-    pub clocks: ClockReading,
 }
 
 /// Every segment that is not listed as refused is saved.
@@ -44,10 +26,6 @@ pub struct SpoolEnd {
 pub struct SalvageResponse {
     /// The segments that failed verification, or that have expired.
     pub refused: Vec<RefusedSegment>,
-    /// Set if `spool_end` lies in a hole that starts at this sequence, and its wall clock does not fit the entries around that
-    /// hole. Unanchored segments from here on must be sent without seals, or the later entries give them false time bounds.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub diverged_sequence: Option<u64>,
 }
 
 /// A segment that is not saved.

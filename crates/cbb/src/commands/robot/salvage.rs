@@ -5,10 +5,9 @@ use std::path::PathBuf;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use cbb_api::Client;
-use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse, SpoolEnd};
+use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse};
 use cbb_client::{RobotDirectory, SalvagedSegment, SalvagedSpool};
-use cbb_format::system::is_system_type;
-use cbb_format::{ChainId, DecodedSegment, KeyId, Segment, SequenceRange, slice_segment};
+use cbb_format::{ChainId, KeyId, Segment, SequenceRange};
 use cbb_platform::Platform;
 
 use crate::commands::agent::classify_client_error;
@@ -79,35 +78,10 @@ impl Uploader {
         Ok(())
     }
 
-    /// Sends the pending batch, and then returns [`SalvageResponse::diverged_sequence`] for `end`.
-    async fn fetch_diverged_sequence(&mut self, end: SpoolEnd) -> anyhow::Result<Option<u64>> {
-        self.send_batch().await?;
-        let request = SalvageRequest { spool_end: Some(end), ..self.request.clone() };
-        Ok(self.client.post_json::<SalvageResponse>(SALVAGE_PATH, &request).await?.diverged_sequence)
-    }
-
     fn report_loss(&mut self, range: SequenceRange, cause: &str) {
         eprintln!("error: cannot salvage sequences={range}: {}", escape_control_characters(cause));
         self.lost_count += range.get_count();
     }
-}
-
-fn remove_seals(segment: SalvagedSegment) -> SalvagedSegment {
-    let bytes = segment.bytes.and_then(|bytes| Some(Segment::parse(bytes).ok()?.replace_seals(&[])));
-    SalvagedSegment { bytes, ..segment }
-}
-
-/// Returns the last system entry of `segment` that has a seal, as a segment of its own.
-fn extract_sealed_system_entry(segment: &SalvagedSegment) -> Option<SalvagedSegment> {
-    let (parsed, mut decoded) = (Segment::parse(segment.bytes.clone()?).ok()?, DecodedSegment::default());
-    decoded.decode(&parsed).ok()?;
-    let sealed = parsed.seals.iter().map(|seal| seal.body.sequence).filter(|it| parsed.sequences.contains(*it));
-    let mut rows = sealed.map(|sequence| (sequence, (sequence - parsed.sequences.first) as usize));
-    let (sequence, row) = rows.rfind(|(_, row)| is_system_type(decoded.get_entry(*row).event_type))?;
-    let previous_hash = row.checked_sub(1).map_or(parsed.previous_hash, |row| decoded.get_hashes()[row]);
-    let sequences = SequenceRange::new(sequence, sequence);
-    let bytes = slice_segment(&parsed, sequences, previous_hash).ok()?;
-    Some(SalvagedSegment { chain: segment.chain, sequences, bytes: Some(bytes) })
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
@@ -119,12 +93,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     };
     let mut uploader = Uploader {
         client: context.create_client()?,
-        request: SalvageRequest {
-            robot,
-            segments_base64: Vec::new(),
-            include_expired: arguments.include_expired,
-            spool_end: None,
-        },
+        request: SalvageRequest { robot, segments_base64: Vec::new(), include_expired: arguments.include_expired },
         batch_ranges: Vec::new(),
         batch_signer: None,
         batch_bytes: 0,
@@ -133,55 +102,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     };
     let progress = start_spinner("uploading");
     set_progress_template(&progress, "{spinner} saved {human_pos} entries");
-    let mut divergence = None;
-    if let Some((chain, sequences, clocks)) = spool.find_unanchored_end() {
-        let end = SpoolEnd { chain, sequence: sequences.last, clocks };
-        divergence = uploader.fetch_diverged_sequence(end).await?.map(|first| (first.max(sequences.first), end));
-        divergence = divergence.filter(|(first, _)| *first <= end.sequence);
-    }
-    let is_diverged = |segment: &Result<SalvagedSegment, _>| match (segment, divergence) {
-        (Ok(segment), Some((first, end))) => segment.chain == end.chain && segment.sequences.first >= first,
-        _ => false,
-    };
-    for segment in spool.iter_sealed_segments().filter(|segment| !is_diverged(segment)) {
+    for segment in spool.iter_sealed_segments() {
         uploader.add_segment(segment?).await?;
         progress.set_position(uploader.saved_count);
     }
-    uploader.send_batch().await?;
-    let mut sealed_count = uploader.saved_count;
-    if let Some((first, end)) = divergence {
-        // The earlier segments can have shown a fork, whose branches the nodes keep apart.
-        let keeps_seals = uploader.fetch_diverged_sequence(end).await?.is_none();
-        let mut proof = None;
-        for segment in spool.iter_sealed_segments().filter(is_diverged) {
-            let mut segment = segment?;
-            if !keeps_seals {
-                proof = extract_sealed_system_entry(&segment).or(proof);
-                segment = remove_seals(segment);
-            }
-            uploader.add_segment(segment).await?;
-            progress.set_position(uploader.saved_count);
-        }
-        uploader.send_batch().await?;
-        if keeps_seals {
-            sealed_count = uploader.saved_count;
-        } else {
-            // This seal proves the fork once the hole is filled, and its false bounds concern no event.
-            let saved_count = uploader.saved_count;
-            if let Some(proof) = proof {
-                uploader.add_segment(proof).await?;
-                uploader.send_batch().await?;
-            }
-            uploader.saved_count = saved_count;
-            eprintln!(
-                "warning: sequences={} are saved without their seals: the cluster has later entries that their wall clock \
-                 does not fit, so the robot may have booted from an old image; keep the spool, and repeat this \
-                 command if the missing entries arrive",
-                SequenceRange::new(first, end.sequence)
-            );
-        }
-    }
     progress.finish_and_clear();
+    uploader.send_batch().await?;
+    let sealed_count = uploader.saved_count;
     if let Some(tail) = spool.get_unsealed_tail() {
         uploader.add_segment(tail).await?;
         uploader.send_batch().await?;

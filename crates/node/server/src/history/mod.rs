@@ -1,7 +1,6 @@
 //! Connects the cold tier to the control plane: shards, retention, holds and operators' jobs.
 
 mod adoption;
-mod diverged_spool;
 mod expired_copies;
 mod hold_check;
 mod holds;
@@ -25,7 +24,6 @@ use cbb_format::{
 };
 use cbb_platform::{Clock, Platform};
 use cbb_storage::{DamageReport, Store};
-pub use diverged_spool::find_diverged_sequence;
 pub use expired_copies::{ExpiryMatch, match_expired_entries};
 pub use hold_check::list_expired_robots;
 pub use holds::convert_hold;
@@ -77,7 +75,6 @@ pub(crate) fn connect_node(node: &Arc<Node>) {
     let _ = node.history.cluster.node.set(Arc::downgrade(node));
     jobs::register_handler(node);
     hold_check::register_handler(node);
-    diverged_spool::register_handler(node);
     expired_copies::register_handler(node);
     adoption::register_handler(node);
     if !node.history.archive.is_shared() {
