@@ -9,18 +9,18 @@
 
 **Fix.** An expiry also commits its cutoffs. A replica that is behind them starts a pass within a second of being ready, with
 the earlier of those and the present rules' cutoffs, and with the present holds. Following the logged time with the present
-rules was rejected: it would apply a newer rule during its grace period, and each pass would cause another. Until that
-pass ends, queries, searches and parts ask the replicas with the latest logged expiry first.
+rules was rejected: it would apply a newer rule during its grace period, and each pass would cause another. The node still
+serves its copy until that pass ends.
 
-**Test.** `node_that_missed_a_pass_deletes_the_same_payloads_and_no_others`, `node_that_missed_a_pass_reads_from_the_other_replicas`.
+**Test.** `node_that_missed_a_pass_deletes_the_same_payloads_and_no_others`.
 
 **Cost.** The command `AdvanceCutoffs`. Without an archive, each replica also follows the daily passes of the others, and
-runs one after each start. A replica that had nothing to delete, or finished a minute earlier, is also asked last until the next pass.
+runs one after each start.
 
-**Still open.** `known_issue_node_serves_expired_payloads_until_it_repeats_the_pass`: the node is still read if its peers are
-down or slow. These options were rejected on paper:
+**Still open.** `known_issue_node_serves_expired_payloads_until_it_repeats_the_pass`. These options were rejected, the first two on paper:
 
 | Option | Why it fails |
 |---|---|
 | Refuse reads of old records while behind | Two replicas are behind during each daily pass, and all three after a restart, so held windows could not be exported |
 | Redact on each read | It needs the holds' entries, which only the queries of a pass determine |
+| Prefer replicas that have logged the expiry | Built and undone. The returning node logs the newest expiry with its first shard, so healthy nodes read its other shards, as an independent test by a model showed |

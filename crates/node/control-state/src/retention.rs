@@ -160,15 +160,6 @@ impl Retention {
         self.expiries.back().map_or(i64::MIN, |expiry| expiry.time.saturating_sub(min_age_ns))
     }
 
-    /// Returns by how many policy versions and whole minutes the latest expiry of `node` precedes the latest of any node.
-    pub fn get_expiry_lag(&self, node: NodeId) -> (u64, u64) {
-        let Some(latest) = self.expiries.back() else { return (0, 0) };
-        self.expiries.iter().rfind(|expiry| expiry.node == node).map_or((u64::MAX, u64::MAX), |own| {
-            let minute_count = latest.time.abs_diff(own.time) / (60 * cbb_format::NANOSECONDS_PER_SECOND as u64);
-            (latest.policy_version.saturating_sub(own.policy_version), minute_count)
-        })
-    }
-
     /// Returns a number that increases with every change of the rules and every new hold.
     pub fn get_policy_version(&self, holds: &Holds) -> u64 {
         self.change_count + holds.iter().len() as u64

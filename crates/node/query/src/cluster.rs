@@ -66,18 +66,10 @@ impl Cluster {
         }
     }
 
-    /// Returns a key that is greater for a node that is down, or that may have missed a retention pass of its own copy.
-    pub(crate) fn get_rank(&self, node: NodeId) -> (bool, Option<(u64, u64)>) {
-        let state = self.control.get_state();
-        (!self.control.is_node_live(node), state.archive_id.is_none().then(|| state.retention.get_expiry_lag(node)))
-    }
-
-    /// Sorts `nodes` by [`Self::get_rank`]. This node counts as live, and precedes the others of its rank.
+    /// Sorts `nodes` so that this node comes first, and nodes that are down come last.
     pub(crate) fn sort_by_preference(&self, nodes: &mut [NodeId]) {
-        nodes.sort_by_cached_key(|&node| {
-            let ((is_down, expiry_lag), is_remote) = (self.get_rank(node), node != self.mesh.get_node_id());
-            (is_down && is_remote, expiry_lag, is_remote)
-        });
+        let (local_node, control) = (self.mesh.get_node_id(), &self.control);
+        nodes.sort_by_cached_key(|&node| (node != local_node, !control.is_node_live(node)));
     }
 
     pub(crate) fn get_call_timeout(&self, node: NodeId) -> Duration {

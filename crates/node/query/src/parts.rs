@@ -107,7 +107,7 @@ impl PartIssuer {
         let mut expires_at = self.issued_at + TICKET_LIFETIME_NS;
         for (_, byte_count, sections) in parts {
             let mut nodes = engine.list_replicas(&sections[0]);
-            nodes.sort_by_key(|&node| (engine.cluster.get_rank(node), loads.get(&node).copied()));
+            nodes.sort_by_key(|&node| (!engine.cluster.control.is_node_live(node), loads.get(&node).copied()));
             nodes.first().into_iter().for_each(|&node| *loads.entry(node).or_insert(0) += byte_count);
             expires_at += byte_count as i64 * TICKET_LIFETIME_PER_BYTE_NS;
             let (ticket, section_count) =

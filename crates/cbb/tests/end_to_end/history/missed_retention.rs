@@ -64,8 +64,9 @@ async fn restart_does_not_repeat_a_pass_whose_rule_was_extended_and_shortened_ag
     assert_restart_keeps_incident(&[&extend, "hold release claim", &shorten]).await;
 }
 
-/// Returns a cluster whose first node cannot repeat the pass that has expired the incident, and is the only endpoint.
-async fn expire_on_other_nodes() -> (TestCluster, Incident) {
+#[tokio::test]
+#[should_panic(expected = "the expired payload is served")]
+async fn known_issue_node_serves_expired_payloads_until_it_repeats_the_pass() {
     let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
     let incident = Incident::record(&cluster, &[json!({"type": "lidar", "payload": 1})]).await;
     advance_clocks(&cluster, 2).await;
@@ -80,30 +81,6 @@ async fn expire_on_other_nodes() -> (TestCluster, Incident) {
     let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
     config["endpoints"].as_array_mut().unwrap().truncate(1);
     std::fs::write(&path, config.to_string()).unwrap();
-    (cluster, incident)
-}
-
-fn has_payload(answer: &Value) -> bool {
-    answer["events"].as_array().unwrap().iter().any(|event| event["type"] == "lidar" && event["redacted"] != true)
-}
-
-#[tokio::test]
-async fn node_that_missed_a_pass_reads_from_the_other_replicas() {
-    let (cluster, incident) = expire_on_other_nodes().await;
-    // On a loaded machine, a hedged read can reach the first node.
-    let is_expired = async || {
-        let answer = run_query(&cluster, &incident.selection).await;
-        (list_reasons(&answer) == ["cart expired"] && !has_payload(&answer)).then_some(())
-    };
-    wait_until("the payload is expired", is_expired).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the expired payload is served")]
-async fn known_issue_node_serves_expired_payloads_until_it_repeats_the_pass() {
-    let (cluster, incident) = expire_on_other_nodes().await;
-    for index in [1, 2] {
-        cluster.nodes.kill_node(index).await.unwrap();
-    }
-    assert!(!has_payload(&run_query(&cluster, &incident.selection).await), "the expired payload is served");
+    let answer = run_query(&cluster, &incident.selection).await;
+    assert_eq!(list_reasons(&answer), ["cart expired"], "the expired payload is served");
 }
