@@ -109,7 +109,7 @@ def _is_only_in_outages(history: History, finding: Finding) -> bool:
     """Return whether `finding` names unreadable entries, and only in answers during an outage."""
     return (
         "could not be read" in finding.detail
-        and finding not in _get_final_findings(history)
+        and all(finding not in (read.findings or ()) for read in history.get_records(FindingsRead))
         and all(
             history.overlaps_outage(query.call)
             for query, answer in history.answers
