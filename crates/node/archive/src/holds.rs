@@ -37,6 +37,12 @@ impl Context {
         for hole in losses.subtract(&status.ranges.iter().map(|range| range.sequences).collect()).get_ranges() {
             let next = hole.last.saturating_add(1).min(SequenceRange::ALL.last);
             held.headers.insert(SequenceRange::new(next, next));
+            // Without an anchor, the expired span after that record would reach back into the lost one.
+            let later = SequenceRange::new(next, SequenceRange::ALL.last);
+            let block = self.store.find_first_anchor_block(&stream, later, Timestamp::MIN).await?;
+            if let Some(anchor) = block.iter().flat_map(|it| &it.anchors).find(|it| it.sequence >= next) {
+                held.headers.insert(SequenceRange::new(anchor.sequence, anchor.sequence));
+            }
         }
         for (window, policy) in plan.held_windows.get(&stream.robot).into_iter().flatten() {
             let blocks = self.store.locate(vec![stream], window.from, window.to).await?.concat();

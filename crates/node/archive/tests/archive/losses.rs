@@ -156,7 +156,8 @@ async fn retention_keeps_the_headers_that_the_proof_of_a_lost_entry_needs() {
     let losses = [(chain.stream.chain, [SequenceRange::new(0, 29)].into_iter().collect())].into();
     let plan = RetentionPlan { losses, ..create_plan(Timestamp::MAX - 1) };
     node.archive.apply_retention(plan, false, |_| ()).await.unwrap();
-    assert_eq!(list_runs(&node.store, &chain, |record| !record.is_tombstone()).await, [(30, 49), (99, 99)]);
+    // The first anchor after the loss is entry 50, whose leaf stays too.
+    assert_eq!(list_runs(&node.store, &chain, |record| !record.is_tombstone()).await, [(30, 69), (99, 99)]);
 }
 
 /// Archives `records`, destroys the first block of the object and not its root, and returns the original object.
@@ -261,4 +262,14 @@ async fn known_issue_copy_of_a_destroyed_block_of_a_fork_is_not_served() {
         .read_records(&chain.stream, SequenceRange::new(0, 99), usize::MAX)
         .await
         .expect("the copy is not served");
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_keeps_the_first_anchor_after_a_loss() {
+    let ((store, archive, _), chain) = (crate::passes::open_memory_node().await, TestChain::generate(0, 400));
+    archive_records(&store, &archive, chain.build_records(10)[10..].to_vec()).await;
+    let mut plan = create_plan(Timestamp::MAX - 1);
+    plan.losses.insert(chain.stream.chain, [SequenceRange::new(0, 99)].into_iter().collect());
+    archive.apply_retention(plan, false, |_| ()).await.unwrap();
+    assert_eq!(list_runs(&store, &chain, |record| !record.is_tombstone()).await, [(100, 109), (150, 159), (399, 399)]);
 }
