@@ -17,5 +17,7 @@ because an agent merges saved and unsaved ones.
 not help once retention has deleted the hashes. Saved entries between an unsaved one and its seal are copied too. The pass after the
 originals' deletion removes such a copy's payloads if the log proves it, as for [an old image](salvage-revived-expired-payloads.md).
 
-**Test.** `resend_after_a_revocation_stores_only_the_unsaved_entries`, `next_pass_deletes_the_expired_backlog_of_an_old_image`,
-`next_pass_deletes_a_revoked_copy_that_ends_with_the_kept_last_entry`.
+d06d4c2f also expired a copy that extends past the deleted entries. An independent test of that change, by a model, lost up to four payloads that were
+not due, because an agent merges new backlog with resent entries. It was undone; `known_issue_next_pass_keeps_a_revoked_copy_that_ends_with_the_kept_last_entry` remains.
+
+**Test.** `resend_after_a_revocation_stores_only_the_unsaved_entries`, `next_pass_deletes_the_expired_backlog_of_an_old_image`.

@@ -50,8 +50,8 @@ impl Context {
         ranges.into_iter().for_each(|(branch, sequences)| branches.entry(branch).or_default().insert(sequences));
         for (branch, sequences) in branches {
             for &run in sequences.intersect(&deleted).get_ranges() {
-                // The last record can extend into entries that have kept their headers.
-                let records = self.list_logged_records(stream, branch, run, cutoff).await?;
+                let mut records = self.list_logged_records(stream, branch, run, cutoff).await?;
+                records.retain(|it| deleted.covers(it.range.sequences));
                 copies.extend(records.into_iter().map(|summary| (summary.range, branch)));
             }
         }
@@ -78,8 +78,7 @@ impl Context {
             let Some(start) = page.records.first().map(|record| record.get_summary().range.sequences.first) else {
                 continue;
             };
-            let end = page.records.iter().map(|record| record.get_summary().range.sequences.last).fold(start, u64::max);
-            let range = SequenceRange::new(start, end);
+            let range = SequenceRange::new(start, next_sequence.map_or(sequences.last, |next| next - 1));
             let leaves = self.cluster.list_leaves(stream, range, cutoff).await.unwrap_or_else(|error| {
                 tracing::warn!(error, %range, "cannot read a leaf, so retention keeps a possible copy of expired entries");
                 Vec::new()
