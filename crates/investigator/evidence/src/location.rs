@@ -135,7 +135,7 @@ impl<'a> Locator<'a> {
     /// that pose can have replaced every earlier one. So can the events that a later overflow, crash or hole lost.
     pub fn list_last_poses(&self) -> Vec<LastPose> {
         let mut latest: BTreeMap<Option<&str>, (Interval, ChainId, u64, Pose)> = BTreeMap::new();
-        let mut last_hole_end = None;
+        let (mut last_hole_end, mut newest_times) = (None, BTreeMap::new());
         let window = self.header.selection.window();
         for branch in self.robot.branches.iter().filter(|branch| !self.robot.is_superseded_tail(branch, window)) {
             let (mut poses, mut hole_end) = (BTreeMap::new(), None);
@@ -153,6 +153,8 @@ impl<'a> Locator<'a> {
                         poses.clear();
                         last_hole_end = last_hole_end.max(hole_end.take());
                     }
+                    let newest_time = newest_times.entry(get_vehicle(entry)).or_insert(time);
+                    *newest_time = time.max(*newest_time);
                     poses.insert(get_vehicle(entry), (time, branch.chain, entry.header().sequence, pose));
                 }
             }
@@ -164,7 +166,8 @@ impl<'a> Locator<'a> {
                 *known = if known.0 <= found.0 { found } else { *known };
             }
         }
-        latest.retain(|_, (time, ..)| Some(*time) >= last_hole_end);
+        // A pose that a loss has invalidated still replaces those of earlier chains.
+        latest.retain(|vehicle, (time, ..)| Some(*time) >= last_hole_end && *time >= newest_times[vehicle]);
         let describe = |(vehicle, (_, chain, sequence, pose)): (Option<&str>, _)| LastPose {
             robot: self.robot.record.name.clone(),
             vehicle: vehicle.map(str::to_owned),
