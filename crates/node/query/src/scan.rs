@@ -33,6 +33,8 @@ const ROUND_BYTES: usize = 64 << 10;
 const ROUND_BLOCKS: usize = 64;
 /// The undated matches of a stream that are evaluated beyond the limit, because its branches interleave.
 const EXTRA_UNDATED_MATCHES: usize = 1024;
+/// A wider estimate is taken for that of an unanchored boot.
+const MAX_ANCHORED_WIDTH_NS: u64 = 5_000_000_000;
 
 /// An entry that matches, with the [rank](compute_rank) of its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -407,9 +409,16 @@ pub(crate) fn estimate_block_times(
 }
 
 /// Returns the best time in `window` that a match within `interval` can have. A wide estimate then only adds a candidate,
-/// which the evaluation rejects, and never drops a true one.
+/// which the evaluation rejects. It cannot reject the matches of an unanchored boot, which are listed at the start
+/// of their interval, so those rank at its middle.
 fn compute_rank(interval: Interval, window: Window, is_newest_first: bool) -> i64 {
-    if is_newest_first { interval.latest.min(window.to) } else { interval.earliest.max(window.from) }
+    let is_unanchored =
+        interval.earliest > i64::MIN && interval.latest.abs_diff(interval.earliest) > MAX_ANCHORED_WIDTH_NS;
+    match is_newest_first {
+        true if is_unanchored => find_midpoint(interval, window),
+        true => interval.latest.min(window.to),
+        false => interval.earliest.max(window.from),
+    }
 }
 
 /// Returns the middle of the part of `interval` that is in `window`.
