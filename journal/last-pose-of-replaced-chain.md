@@ -8,4 +8,4 @@
 
 **Fix.** Only a machine's newest pose can be listed.
 
-**Test.** The finder's script, on real processes.
+**Test.** `last_pose_of_an_earlier_chain_does_not_replace_a_lost_one`.

@@ -149,6 +149,28 @@ fn answer_has_the_last_pose_of_each_selected_robot_and_vehicle() {
 }
 
 #[test]
+fn last_pose_of_an_earlier_chain_does_not_replace_a_lost_one() {
+    for (has_crashed, expected) in [(false, &[50_000][..]), (true, &[])] {
+        let mut robot = Robot::start("cart");
+        robot.anchor(at(100));
+        record_reports(&mut robot, &[(1000, None, Some(1))], &[]);
+        robot.shut_down(at(1500));
+        let mut successor = robot.restart_chain(at(2000));
+        successor.anchor(at(2100));
+        record_reports(&mut successor, &[(3000, None, Some(50))], &[]);
+        if has_crashed {
+            successor.restart_agent(at(4000));
+            successor.record(at(4001), Input::new("cbb.recovery"));
+            successor.anchor(at(4100));
+        }
+        successor.anchor(at(30_000));
+        robot.add_chain(successor, at(2100));
+        let answer = evaluate_all(&[robot], select(10_000, 14_000));
+        assert_eq!(Vec::from_iter(answer.get_summary().last_poses.iter().map(|it| it.pose.x_mm)), expected);
+    }
+}
+
+#[test]
 fn answer_has_no_last_pose_that_an_unloaded_entry_can_have_replaced() {
     for (is_loaded, expected) in [(true, &[("acme/1", 3000), ("acme/2", 50_000)][..]), (false, &[("acme/2", 50_000)])] {
         let bridge = create_robot("bridge", |robot| {
