@@ -30,6 +30,8 @@ struct PlacementFile {
 pub struct RobotDirectory {
     file_system: Arc<dyn FileSystem>,
     path: PathBuf,
+    /// Serializes the writes of the placement, which share one temporary file.
+    placement_lock: Arc<parking_lot::Mutex<()>>,
 }
 
 fn get_signing_key_file_name(key_id: KeyId) -> String {
@@ -45,7 +47,7 @@ fn parse_key(text: &[u8]) -> Option<SigningKey> {
 impl RobotDirectory {
     /// Refers to the directory at `path`, which need not exist.
     pub fn new(platform: &Platform, path: &Path) -> Self {
-        Self { file_system: platform.file_system.clone(), path: path.into() }
+        Self { file_system: platform.file_system.clone(), path: path.into(), placement_lock: Arc::default() }
     }
 
     /// Reads `robot.toml`.
@@ -124,6 +126,7 @@ impl RobotDirectory {
 
     /// Keeps the replicas of a later epoch: a node with an old disk can name only removed nodes.
     pub(crate) fn write_replicas(&self, epoch: u64, replicas: Vec<NodeContact>) -> Result<(), ClientError> {
+        let _guard = self.placement_lock.lock();
         let placement: Option<PlacementFile> = self.read_toml(PLACEMENT_FILE_NAME).unwrap_or_default();
         if placement.is_some_and(|placement| placement.epoch > epoch) {
             return Ok(());
@@ -188,5 +191,27 @@ impl RobotDirectory {
 
     fn write_key(&self, name: &str, key: &SigningKey) -> Result<(), ClientError> {
         self.write_file(name, format!("{}\n", hex::encode(key.get_seed())).as_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn concurrent_writes_leave_the_latest_placement_intact() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = &RobotDirectory::new(&Platform::system(), temporary_directory.path());
+        let barrier = &std::sync::Barrier::new(16);
+        std::thread::scope(|scope| {
+            for exponent in 0..16 {
+                scope.spawn(move || {
+                    barrier.wait();
+                    directory.write_replicas(10_u64.pow(exponent), Vec::new()).unwrap();
+                });
+            }
+        });
+        let placement: PlacementFile = directory.read_toml(PLACEMENT_FILE_NAME).unwrap().unwrap();
+        assert_eq!(placement.epoch, 10_u64.pow(15));
     }
 }
