@@ -6,7 +6,7 @@ use super::*;
 use crate::harness::Workspace;
 use crate::investigation::stitching::wait_for_pending;
 use crate::operations::backup::{destroy_node, restore_cluster};
-use crate::robot_session::enroll_robot;
+use crate::robot_session::{enroll_robot, run_agent};
 
 const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const OFFLINE_OPTIONS: &str = "--bundle incident.cbb --trust-root cluster/trust-root.json";
@@ -58,7 +58,7 @@ async fn write_fixture() {
     }
     let cluster = TestCluster::start_in(workspace, 3, "").await;
     cluster.run("site create plant").await.assert_success();
-    for robot in ["cart", "door"] {
+    for robot in ["cart", "door", "relay"] {
         enroll_robot(&cluster, robot).await;
     }
     cluster.run("robot locate door --zone dock-7 --at 12.5,40").await.assert_success();
@@ -73,15 +73,31 @@ async fn write_fixture() {
         }
         record_with(&cluster, "cart", "", &[]).await;
     }
-    let cold = Incident::record(&cluster, &Vec::from_iter((0..64).map(|index| create_event("cold", index)))).await;
+    // A loss since the start of the operating system, and entries that state a delay.
+    let input = "{\"command\": \"open_input\", \"name\": \"/odom\"}\n{\"command\": \"close_input\"}\n";
+    run_agent(&cluster, "relay", "", input).await.assert_success();
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    for path in ["relay/inputs.json", "relay/clock.toml"].map(|name| cluster.get_path(name)) {
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(boot_id.trim(), "earlier")).unwrap();
+    }
+    run_agent(&cluster, "relay", "", input).await.assert_success();
+    let mut cold_events = Vec::from_iter((0..64).map(|index| create_event("cold", index)));
+    cold_events[32..].iter_mut().for_each(|event| event["age_ms"] = 100.into());
+    let cold = Incident::record(&cluster, &cold_events).await;
     cluster.run(&format!("hold create claim {}", cold.selection)).await.assert_success();
     archive_everything(&cluster).await;
     // A spool, a pending citation in a data file, and a write-ahead log.
-    let spooled = record_with(&cluster, "door", "--offline", &[create_event("spooled", 0)]).await.remove(0);
+    let spooled_events = [create_event("spooled", 0), json!({"type": "delayed", "age_ms": 100})];
+    let spooled = record_with(&cluster, "door", "--offline", &spooled_events).await.remove(0);
     record_with(&cluster, "cart", "", &[json!({"type": "flushed", "citations": [spooled["token"]]})]).await;
     wait_for_pending(&cluster, 1).await;
     cluster.nodes.stop().await.unwrap();
     restart_nodes(&cluster, |_| ()).await;
+    let find_marker = async || {
+        record_with(&cluster, "cart", "", &[]).await;
+        find_files(&cluster, "/progress/").pop()
+    };
+    crate::harness::wait_until("the archive has a progress marker", find_marker).await;
     record_with(&cluster, "cart", "", &[create_event("unflushed", 0)]).await;
     let selection = close_window(&cluster, start, &["cart"]).await;
     wait_until_logged(&cluster, &selection).await;
@@ -95,6 +111,7 @@ async fn write_fixture() {
         "events": events,
         "spooled": spooled["hash"],
         "spooled_selection": spooled_selection,
+        "robot_with_loss": "relay",
     });
     std::fs::write(cluster.get_path("expected.json"), format!("{expected}\n")).unwrap();
     for index in 0..3 {
@@ -140,6 +157,10 @@ async fn check_fixture(directory: &Path) {
     let spooled_selection = expected["spooled_selection"].as_str().unwrap_or(selection);
     let answer = run_query(&cluster, &format!("{spooled_selection} --robot door")).await;
     assert_eq!(answer["events"][0]["hash"], expected["spooled"], "{}", directory.display());
+    if let Some(robot) = expected["robot_with_loss"].as_str() {
+        let answer = run_query(&cluster, &format!("{spooled_selection} --robot {robot}")).await;
+        assert!(list_reasons(&answer).contains(&format!("{robot} overflow")));
+    }
 
     // The backup's own control state, on empty disks.
     archive_everything(&cluster).await;
