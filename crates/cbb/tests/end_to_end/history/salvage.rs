@@ -1,6 +1,7 @@
 //! Salvage of spools whose entries have expired.
 
 use super::*;
+use crate::robot_session::{RunningAgent, select_since};
 
 async fn count_payloads(cluster: &TestCluster, start: Timestamp, event_type: &str) -> usize {
     let answer = run_query(cluster, &format!("--site plant --from {start} --to {}", get_shifted_time(3))).await;
@@ -38,6 +39,43 @@ async fn salvage_of_an_old_copy_revives_no_expired_payload() {
     assert_eq!(count_payloads(&cluster, start, "lidar").await, 0);
     cluster.run("robot salvage copy --include-expired").await.assert_success();
     assert_eq!(count_payloads(&cluster, start, "lidar").await, 1);
+}
+
+/// The next run has another monotonic clock, and so no anchor of an earlier run.
+fn simulate_reboot(cluster: &TestCluster, directory: &str) {
+    std::fs::remove_file(cluster.get_path(directory).join("clock.toml")).unwrap();
+}
+
+#[tokio::test]
+async fn image_from_before_the_backlog_is_not_dated_by_later_live_entries() {
+    for is_restored in [true, false] {
+        let (cluster, start) = (start_with_robots(NO_ARCHIVE, &["cart"]).await, Timestamp::now());
+        record_with(&cluster, "cart", "", &[]).await;
+        crate::robot_faults::copy_directory(&cluster.get_path("cart"), &cluster.get_path("image"));
+        simulate_reboot(&cluster, "cart");
+        record_with(&cluster, "cart", "--offline", &create_events("lidar")).await;
+        simulate_reboot(&cluster, "cart");
+        let mut agent = RunningAgent::start(&cluster, "cart", "--upload-limit 1500");
+        agent.save_event(json!({"type": "live", "urgent": true})).await;
+        wait_until("the start of each boot is saved", async || {
+            let answer = run_query(&cluster, &format!("{} --include-system", select_since(start))).await;
+            (list_types(&answer["events"]).iter().filter(|name| **name == "cbb.boot").count() == 3).then_some(())
+        })
+        .await;
+        agent.kill().await;
+        assert_eq!(count_payloads(&cluster, start, "lidar").await, 0);
+
+        let directory = if is_restored { "image" } else { "cart" };
+        simulate_reboot(&cluster, directory);
+        let from = Timestamp::now();
+        record_with(&cluster, directory, "--offline", &[json!({"type": "brake"})]).await;
+        let selection = format!("--site plant --from {from} --to {} --type brake", Timestamp::now());
+        cluster.run(&format!("robot salvage {directory}")).await.assert_success();
+        assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["brake"]);
+        assert_eq!(export_and_verify(&cluster, &selection).await["event_count"], 1);
+        let has_fork = async || list_finding_kinds(&cluster).await.contains(&"fork".to_owned());
+        wait_until("the findings are reported", async || (has_fork().await == is_restored).then_some(())).await;
+    }
 }
 
 #[tokio::test]

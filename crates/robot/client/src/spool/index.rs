@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::live_queue::{LivePriority, LiveQueue};
 use super::merge::MAX_MERGED_BYTES;
-use super::{EncodedSegment, FileName, Frame, SEGMENT_TARGET_BYTES, SegmentDescriptor, SpoolContents};
+use super::{BootStarts, EncodedSegment, FileName, Frame, SEGMENT_TARGET_BYTES, SegmentDescriptor, SpoolContents};
 
 /// Widens a prioritized window by the usual error of the clock offset.
 const PRIORITIZED_MARGIN_NS: i64 = NANOSECONDS_PER_SECOND * 3 / 4;
@@ -92,6 +92,7 @@ pub(crate) struct SpoolIndex {
     head_file: Option<FileName>,
     /// The last durable entry with a seal.
     pub durable_head: Option<ChainHead>,
+    boot_starts: BootStarts,
     /// Files below this number have been considered for rebatching.
     next_rebatch_number: u64,
     rebatching_file: Option<FileName>,
@@ -129,6 +130,7 @@ impl SpoolIndex {
                 let SegmentDescriptor { chain, range, .. } = frame.descriptor;
                 self.head_file = Some(file);
                 self.durable_head = Some(ChainHead { chain, sequence: sequences.last, hash: range.last_hash });
+                self.boot_starts.add_frame(frame);
             }
             if !self.saved_ranges.covers(&frame.descriptor) {
                 held.insert(sequences);
@@ -233,7 +235,7 @@ impl SpoolIndex {
     }
 
     /// Returns the next backlog segments and whether they are prioritized, and marks them as in flight.
-    /// Unless `has_credit`, only prioritized windows and genesis entries are taken.
+    /// Unless `has_credit`, only prioritized windows, genesis entries and [`BootStarts`] are taken.
     /// `get_clock_offset` converts a segment's monotonic times to true time.
     pub fn take_backlog_segments(
         &mut self,
@@ -252,6 +254,14 @@ impl SpoolIndex {
             if self.chains.values().any(|(held, _)| held.get_ranges().first().is_some_and(has_genesis))
                 && let Some((key, _)) =
                     candidates.clone().find(|(_, segment)| has_genesis(&segment.get_frame().descriptor.range.sequences))
+            {
+                return Some((self.take_mergeable_segments(*key, 0), !self.windows.is_empty()));
+            }
+            let is_unsaved = |(chain, sequence)| self.chains.get(&chain).is_some_and(|(held, _)| held.contains(sequence));
+            if self.boot_starts.iter_starts().any(is_unsaved)
+                && let Some((key, _)) = (candidates.clone())
+                    .take_while(|(key, _)| self.blocked_key.is_none_or(|blocked_key| **key < blocked_key))
+                    .find(|(_, segment)| self.boot_starts.contains(&segment.get_frame().descriptor))
             {
                 return Some((self.take_mergeable_segments(*key, 0), !self.windows.is_empty()));
             }
@@ -388,6 +398,10 @@ impl SpoolIndex {
                 backlog_bytes: self.get_backlog_bytes(),
             })
             .collect()
+    }
+
+    pub fn get_boot_starts(&self) -> &BootStarts {
+        &self.boot_starts
     }
 
     pub fn get_saved_ranges(&self) -> &SavedRanges {

@@ -4,6 +4,7 @@
 //! with many small unsaved segments is replaced by a `.backlog` file of large ones. A file is
 //! removed when all its segments are acknowledged, unless it holds the chain's head.
 
+mod boot_starts;
 mod frame;
 mod index;
 mod live_queue;
@@ -22,6 +23,7 @@ use cbb_platform::{File, FileSystem, OpenMode};
 
 use crate::ClientError;
 use crate::config::MIN_SPOOL_LIMIT_BYTES;
+pub(crate) use boot_starts::BootStarts;
 pub(crate) use frame::{EncodedSegment, Frame, SegmentDescriptor};
 pub(crate) use index::{SavedRanges, SegmentKey, SpoolIndex};
 pub(crate) use live_queue::{LivePriority, SegmentBatch};

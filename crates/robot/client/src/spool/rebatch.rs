@@ -3,16 +3,18 @@
 use cbb_format::Compression;
 
 use super::frame::{FrameBuffer, FrameKind};
-use super::{EncodedSegment, FileName, Frame, SavedRanges, SpoolDirectory, merge_segments};
+use super::{BootStarts, EncodedSegment, FileName, Frame, SavedRanges, SpoolDirectory, merge_segments};
 use crate::ClientError;
 
 /// Durably writes the segments of `frames` to the `.backlog` file that replaces `journal`, and
-/// removes the journal. Damaged segments are left out. Returns the new file's length and frames.
+/// removes the journal. Damaged segments are left out, and `boot_starts` are not merged.
+/// Returns the new file's length and frames.
 pub(crate) fn rebatch_file(
     directory: &SpoolDirectory,
     journal: FileName,
     frames: &[Frame],
     saved_ranges: &SavedRanges,
+    boot_starts: &BootStarts,
 ) -> Result<(u64, Vec<Frame>), ClientError> {
     let durable_count = frames.last().map_or(0, |frame| frame.descriptor.range.sequences.last + 1);
     let mut buffer = FrameBuffer::new(0, durable_count);
@@ -21,7 +23,8 @@ pub(crate) fn rebatch_file(
         let bytes = directory.read_segment(journal, frame)?;
         segments.extend(bytes.map(|bytes| EncodedSegment { descriptor: frame.descriptor, bytes }));
     }
-    let merged_frames = merge_segments(&segments, Compression::Thorough)
+    let merged_frames = (segments.split_inclusive(|segment| boot_starts.contains(&segment.descriptor)))
+        .flat_map(|segments| merge_segments(segments, Compression::Thorough))
         .map(|(merged, _)| buffer.push_frame(FrameKind::Segment, &merged.descriptor, &merged.bytes))
         .collect();
     // The journal's acknowledged segments are not copied, so their acknowledgements must be durable.

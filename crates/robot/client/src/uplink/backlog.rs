@@ -13,7 +13,7 @@ use super::link::{Link, report_failure};
 use super::paced_stream::PacedNetwork;
 use super::pacer::RECENT_BACKLOG_AGE;
 use crate::shared::Shared;
-use crate::spool::{EncodedSegment, Frame, SegmentBatch, SegmentDescriptor, SegmentKey, SpoolDirectory, rebatch_file};
+use crate::spool::{EncodedSegment, Frame, SegmentBatch, SegmentDescriptor, SegmentKey, SpoolDirectory, SpoolIndex, rebatch_file};
 
 /// A node that owes an answer and sends nothing for this long is asked for the time.
 const PING_DELAY: Duration = Duration::from_secs(2);
@@ -103,15 +103,15 @@ impl BacklogLane {
 
     /// Returns whether there was a journal to rebatch.
     async fn rebatch_next_journal(&self) -> bool {
-        let (journal, frames, saved_ranges) = {
+        let (journal, frames, saved_ranges, boot_starts) = {
             let index = &mut self.shared.uplink.lock().index;
             let Some((journal, frames)) = index.start_rebatch() else {
                 return false;
             };
-            (journal, frames, index.get_saved_ranges().clone())
+            (journal, frames, index.get_saved_ranges().clone(), index.get_boot_starts().clone())
         };
         let spool = self.spool.clone();
-        let job = move || rebatch_file(&spool, journal, &frames, &saved_ranges);
+        let job = move || rebatch_file(&spool, journal, &frames, &saved_ranges, &boot_starts);
         let result = self.shared.platform.run_blocking(WorkClass::Background, job).await;
         let replacement =
             result.inspect_err(|error| tracing::warn!(%error, "cannot rebatch a journal; it is sent as it is"));
@@ -283,11 +283,13 @@ impl BacklogLane {
                 };
             let (frames, is_expedited) = {
                 let index = &mut shared.uplink.lock().index;
-                let mut take = || index.take_backlog_segments(Instant::now(), credit_bytes > 0, get_clock_offset);
-                let (mut frames, is_expedited) = take()?;
+                let take = |index: &mut SpoolIndex| index.take_backlog_segments(Instant::now(), credit_bytes > 0, get_clock_offset);
+                let (mut frames, is_expedited) = take(index)?;
+                // The start of a boot would be merged with the segments after it, and wait for their transfer.
                 while !is_expedited
+                    && !index.get_boot_starts().contains(&frames[0].1.descriptor)
                     && frames.iter().map(|(_, frame)| frame.body_bytes as usize).sum::<usize>() * 2 < byte_limit
-                    && let Some((more_frames, _)) = take()
+                    && let Some((more_frames, _)) = take(index)
                 {
                     frames.extend(more_frames);
                 }

@@ -1,5 +1,6 @@
 //! Failover, hedging and the two lanes. All times are virtual, so the bounds are exact.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -208,6 +209,32 @@ async fn uploads_a_prioritized_window_first_whatever_the_wall_clock() {
     assert!(get_saved_time(200).max(get_saved_time(210)) < get_saved_time(30));
     assert_eq!(entries[1000].lane, Lane::Backlog);
     assert!(entries[0].saved_at <= get_saved_time(200), "the genesis entry registers the chain, so it comes first");
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_the_start_of_each_boot_ahead_of_a_slow_backlog() {
+    let cluster = FakeCluster::start().await;
+    let options = RobotOptions { upload_limit_bytes_per_second: NonZeroU64::new(8000), ..RobotOptions::default() };
+    let (machine, mut boot_starts) = (TestRobot::enroll_with(&cluster, 1, options), Vec::new());
+    machine.drain().await;
+    // Each boot rebatches the journal of the one before it.
+    for _ in 0..3 {
+        let robot = machine.start_paused();
+        boot_starts.push(robot.get_status().last_sequence);
+        record_for(&robot, 10 * SECOND).await;
+        assert!(!robot.shutdown(Duration::ZERO).await.unwrap());
+    }
+    let robot = machine.start();
+    boot_starts.push(robot.get_status().last_sequence);
+    sleep(2 * SECOND).await;
+    let is_saved = |sequence: u64| cluster.lock_store().entries.contains_key(&(machine.chain, sequence));
+    assert_eq!(Vec::from_iter(boot_starts.iter().copied().filter(|sequence| is_saved(*sequence))), boot_starts);
+    assert!(!is_saved(boot_starts[0] + 1));
+    assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+    let store = cluster.lock_store();
+    store.verify_chain(machine.chain);
+    let sent_entry_count: u64 = store.segments.iter().map(|(_, segment)| segment.sequences.get_count()).sum();
+    assert_eq!(sent_entry_count, store.entries.len() as u64);
 }
 
 #[tokio::test(start_paused = true)]

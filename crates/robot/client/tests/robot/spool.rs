@@ -57,9 +57,10 @@ async fn start_with_full_spool(cluster: &FakeCluster, event: &Event<'_>) -> (Tes
     let options = RobotOptions { spool_limit_bytes: 256 << 10, ..RobotOptions::default() };
     let machine = TestRobot::enroll_with(cluster, 1, options);
     let robot = machine.start_paused();
-    // Writing frees the difference between the estimated and the stored size.
-    for _ in 0..3 {
-        record_until_refused(&robot, &Event { zone: Some("aisle"), ..*event }).await;
+    // Writing and rebatching free the difference between the estimated and the stored size.
+    let event = Event { zone: Some("aisle"), ..*event };
+    while robot.record(&event).is_ok() {
+        record_until_refused(&robot, &event).await;
         sleep(SECOND).await;
     }
     (machine, robot)
