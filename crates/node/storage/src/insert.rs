@@ -5,7 +5,7 @@ use cbb_platform::{WorkClass, inherit_class};
 use futures::{StreamExt, stream};
 
 use crate::branching::{Candidate, Decision, InteriorComparisons, choose_branch, decide_branch, find_conflict};
-use crate::ranges::Layer;
+use crate::ranges::{Branch, Layer};
 use crate::reader::Reader;
 use crate::streams::{Stream, StreamSlot};
 use crate::tables::Tables;
@@ -101,7 +101,7 @@ pub(crate) fn insert_records(
                 tables.streams.update_stream(&key, |slot, stream| {
                     match choose_branch(&stream.accepted, &range, &InteriorComparisons::default()) {
                         Ok(decision) if decision.conflict.is_none() => {
-                            duplicates.extend(decision.is_duplicate.then_some((key, range.sequences)));
+                            duplicates.extend(decision.is_duplicate.then_some((key, decision.branch, range.sequences)));
                             apply_decision((slot, stream), record, decision, queued, &mut awaits_original)
                         }
                         _ => {
@@ -121,7 +121,7 @@ pub(crate) fn insert_records(
             let class = if priority == Priority::Live { WorkClass::Disk } else { WorkClass::Read };
             reader.disk.run_detached(inherit_class(class, insert))
         });
-        duplicates.retain(|(key, sequences)| reader.get_archived_sequences(key).overlaps(*sequences));
+        duplicates.retain(|(key, _, sequences)| reader.get_archived_sequences(key).overlaps(*sequences));
         let archived = (!duplicates.is_empty()).then(|| Box::pin(confirm_archived(reader.clone(), duplicates)));
         (outcomes, tickets, deferred, archived)
     });
@@ -143,12 +143,15 @@ pub(crate) fn insert_records(
 }
 
 /// Fails if an extent that makes records `duplicates` by its end hash is destroyed, so that they are sent again.
-async fn confirm_archived(reader: Reader, duplicates: Vec<(StreamKey, SequenceRange)>) -> Result<(), StoreError> {
-    for (stream, sequences) in duplicates {
+async fn confirm_archived(reader: Reader, duplicates: Vec<(StreamKey, Branch, SequenceRange)>) -> Result<(), StoreError> {
+    for (stream, branch, sequences) in duplicates {
         let before = SequenceSet::from_iter([sequences]).intersect(&reader.get_archived_sequences(&stream));
         // An outage of the archive shows no loss, and must not stop uploads.
         let _ = reader.drop_destroyed_extents(stream, sequences).await;
-        if before.is_empty() || !before.subtract(&reader.get_archived_sequences(&stream)).is_empty() {
+        // Another branch of a fork can still have these sequences in the archive.
+        let is_held = (reader.tables.streams)
+            .update_stream(&stream, |_, held| held.accepted.covers(Layer::original(branch), sequences));
+        if !is_held || before.is_empty() || !before.subtract(&reader.get_archived_sequences(&stream)).is_empty() {
             let reason = format!("the archived copy of sequences {sequences} is destroyed; send them again");
             return Err(StoreError::Archive { reason });
         }
@@ -164,15 +167,15 @@ async fn compare_and_queue(
 ) -> Result<(InsertOutcome, Tickets), StoreError> {
     let mut awaits_original = false;
     let decision = decide_branch(reader, Candidate::Record(&record), priority, |slot, stream, decision, queued| {
-        (apply_decision((slot, stream), record.clone(), decision, queued, &mut awaits_original), decision.conflict)
+        (apply_decision((slot, stream), record.clone(), decision, queued, &mut awaits_original), decision)
     });
-    let ((outcome, conflict), mut tickets) = decision.await?;
+    let ((outcome, Decision { branch, conflict, .. }), mut tickets) = decision.await?;
     if awaits_original {
         tickets = reader.tables.queues.get_all_tickets();
     }
     let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
     if outcome == InsertOutcome::Duplicate && reader.get_archived_sequences(&stream).overlaps(sequences) {
-        confirm_archived(reader.clone(), vec![(stream, sequences)]).await?;
+        confirm_archived(reader.clone(), vec![(stream, branch, sequences)]).await?;
     }
     let Some(branch) = conflict else {
         return Ok((outcome, tickets));

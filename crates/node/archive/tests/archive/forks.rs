@@ -17,7 +17,7 @@ async fn open_empty_node(objects: &Arc<InMemory>, seed: u64) -> (Store, Archive)
     open_empty_node_in(SingleShard::default(), objects, seed).await
 }
 
-async fn open_empty_node_in(cluster: SingleShard, objects: &Arc<InMemory>, seed: u64) -> (Store, Archive) {
+pub async fn open_empty_node_in(cluster: SingleShard, objects: &Arc<InMemory>, seed: u64) -> (Store, Archive) {
     let platform = create_memory_platform(&MemoryFileSystem::default(), seed);
     let config = StoreConfig { cold_cache_bytes: 0, ..StoreConfig::new("/store") };
     open_node_in(cluster, platform, config, Backend::new_shared(objects.clone(), ""), ArchiveOptions::default()).await

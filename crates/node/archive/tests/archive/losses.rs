@@ -1,10 +1,11 @@
 //! A copy of records whose object is damaged beyond repair.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_archive::{Archive, RetentionPlan};
-use cbb_format::{SequenceRange, StoredRecord, Timestamp};
+use cbb_format::{ChainRange, SequenceRange, StoredRecord, Timestamp};
 use cbb_storage::testing::{TestChain, read_stream};
 use cbb_storage::{InsertOutcome, Priority, Store};
 use futures::TryStreamExt;
@@ -12,6 +13,7 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 
+use crate::forks::open_empty_node_in;
 use crate::passes::{archive_records, open_node_with_objects};
 use crate::retention::{create_plan, list_runs};
 use crate::single_node::SingleShard;
@@ -167,8 +169,7 @@ async fn open_with_destroyed_block(records: Vec<StoredRecord>) -> NodeWithLoss {
     archive_records(&store, &archive, records).await;
     let path = find_path(&objects, "objects").await;
     let bytes = objects.get(&path).await.unwrap().bytes().await.unwrap();
-    objects.put(&path, [&bytes[..10], &[!bytes[10]], &bytes[11..]].concat().into()).await.unwrap();
-    objects.delete(&find_path(&objects, "parity").await).await.unwrap();
+    destroy_first_block(&objects, &path).await;
     NodeWithLoss { store, archive, objects, path, bytes }
 }
 
@@ -189,10 +190,7 @@ async fn copy_of_a_destroyed_block_is_served_with_any_boundaries() {
         (300, 999, &[(300, 999)]),
     ] {
         let node = open_with_destroyed_block(build_two_blocks(&chain)).await;
-        // A robot resends a record whose insert has failed.
-        if node.store.insert(vec![chain.build_record(first, last)], Priority::Bulk).await.is_err() {
-            node.store.insert(vec![chain.build_record(first, last)], Priority::Bulk).await.unwrap();
-        }
+        resend_record(&node.store, &chain.build_record(first, last)).await;
         for _ in 0..2 {
             let records = read_stream(&node.store, &chain.stream).await.unwrap();
             let sequences = cbb_format::SequenceSet::from(list_ranges(&records));
@@ -237,31 +235,89 @@ async fn copy_of_a_destroyed_block_is_served_if_the_fork_is_outside_its_extent()
     }
 }
 
-/// Inserts a copy of the first record of a forked chain whose first block is destroyed.
-async fn insert_copy_into_damaged_fork() -> (NodeWithLoss, TestChain) {
+/// Inserts `record`, and again if that fails, as a robot does.
+async fn resend_record(store: &Store, record: &StoredRecord) {
+    if store.insert(vec![record.clone()], Priority::Bulk).await.is_err() {
+        store.insert(vec![record.clone()], Priority::Bulk).await.unwrap();
+    }
+}
+
+fn collect_ranges<'a>(records: impl IntoIterator<Item = &'a StoredRecord>) -> BTreeSet<ChainRange> {
+    records.into_iter().map(|record| record.get_summary().range).collect()
+}
+
+/// Archives `records` in an object of their own, and returns its path.
+async fn archive_object(store: &Store, archive: &Archive, objects: &InMemory, records: Vec<StoredRecord>) -> Path {
+    let list_paths = || objects.list(Some(&"objects".into())).map_ok(|it| it.location).try_collect::<BTreeSet<_>>();
+    let earlier_paths = list_paths().await.unwrap();
+    archive_records(store, archive, records).await;
+    (&list_paths().await.unwrap() - &earlier_paths).pop_first().unwrap()
+}
+
+/// Destroys the first block of the object at `path`, and the parity of every object.
+async fn destroy_first_block(objects: &InMemory, path: &Path) {
+    let bytes = objects.get(path).await.unwrap().bytes().await.unwrap();
+    objects.put(path, [&bytes[..10], &[!bytes[10]], &bytes[11..]].concat().into()).await.unwrap();
+    for parity in objects.list(Some(&"parity".into())).try_collect::<Vec<_>>().await.unwrap() {
+        objects.delete(&parity.location).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_destroyed_block_of_a_fork_is_served() {
     let chain = TestChain::generate(0, 1000);
-    let records = [build_two_blocks(&chain), vec![chain.fork_at(900).build_record(900, 999)]].concat();
-    let node = open_with_destroyed_block(records).await;
-    let outcomes = node.store.insert(vec![chain.build_record(0, 99)], Priority::Bulk).await.unwrap();
-    assert_eq!(outcomes, [InsertOutcome::Stored]);
-    (node, chain)
+    for (fork_sequence, resent_index) in [(900, 0), (900, 4), (500, 4), (200, 0), (200, 2), (200, 4)] {
+        let (records, branch) = (build_two_blocks(&chain), chain.fork_at(fork_sequence).build_record(fork_sequence, 999));
+        let cluster = SingleShard { expects_damage: true, ..SingleShard::default() };
+        let losses = cluster.losses.clone();
+        let (store, archive, objects) = open_node_with_objects(cluster).await;
+        let path = archive_object(&store, &archive, &objects, records.clone()).await;
+        archive_records(&store, &archive, vec![branch.clone()]).await;
+        destroy_first_block(&objects, &path).await;
+        resend_record(&store, &records[resent_index]).await;
+
+        let expected = collect_ranges(records[5..].iter().chain([&records[resent_index], &branch]));
+        let case = format!("fork_sequence={fork_sequence}, resent_index={resent_index}");
+        assert_eq!(collect_ranges(&read_stream(&store, &chain.stream).await.unwrap()), expected, "{case}");
+        archive_records(&store, &archive, Vec::new()).await;
+        let plan = RetentionPlan { type_cutoffs: [("pose".into(), Timestamp::MAX - 1)].into(), ..Default::default() };
+        archive.apply_retention(plan, false, |_| ()).await.unwrap();
+        let cluster = SingleShard { expects_damage: true, losses, ..SingleShard::default() };
+        let (new_store, new_archive) = open_empty_node_in(cluster, &objects, 2).await;
+        new_archive.release_copies().await.unwrap();
+        for store in [&store, &new_store] {
+            assert_eq!(collect_ranges(&read_stream(store, &chain.stream).await.unwrap()), expected, "{case}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn copy_of_a_destroyed_block_of_a_fork_is_kept() {
-    let (node, chain) = insert_copy_into_damaged_fork().await;
-    let page = node.store.read_branch(&chain.stream, 1, SequenceRange::new(0, 99), usize::MAX).await.unwrap();
-    assert_eq!(list_ranges(&page.records), [SequenceRange::new(0, 99)]);
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy is not served")]
-async fn known_issue_copy_of_a_destroyed_block_of_a_fork_is_not_served() {
-    let (node, chain) = insert_copy_into_damaged_fork().await;
-    node.store
-        .read_records(&chain.stream, SequenceRange::new(0, 99), usize::MAX)
-        .await
-        .expect("the copy is not served");
+async fn copy_of_one_branch_replaces_no_intact_block_of_another() {
+    let chain = TestChain::generate(0, 1000);
+    let (trunk, branch) = (build_two_blocks(&chain), build_two_blocks(&chain.fork_at(100))[1..].to_vec());
+    for is_damage_simultaneous in [true, false] {
+        let cluster = SingleShard { expects_damage: true, ..SingleShard::default() };
+        let losses = cluster.losses.clone();
+        let (store, archive, objects) = open_node_with_objects(cluster).await;
+        let trunk_path = archive_object(&store, &archive, &objects, trunk.clone()).await;
+        let branch_path = archive_object(&store, &archive, &objects, branch.clone()).await;
+        destroy_first_block(&objects, &trunk_path).await;
+        if !is_damage_simultaneous {
+            resend_record(&store, &trunk[2]).await;
+            archive_records(&store, &archive, Vec::new()).await;
+        }
+        destroy_first_block(&objects, &branch_path).await;
+        // A node with a new disk meets the second damage while the loss of these sequences is already reported.
+        let cluster = SingleShard { expects_damage: true, losses, ..SingleShard::default() };
+        let (store, archive) = open_empty_node_in(cluster, &objects, 2).await;
+        archive.release_copies().await.unwrap();
+        for record in [&trunk[2], &branch[2]] {
+            resend_record(&store, record).await;
+        }
+        let expected = collect_ranges(trunk[5..].iter().chain(&branch[4..]).chain([&trunk[2], &branch[2]]));
+        let actual = collect_ranges(&read_stream(&store, &chain.stream).await.unwrap());
+        assert_eq!(actual, expected, "is_damage_simultaneous={is_damage_simultaneous}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

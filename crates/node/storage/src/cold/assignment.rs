@@ -10,12 +10,12 @@ use std::sync::Arc;
 use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags};
 
 use super::object::ExtentId;
-use super::{ColdError, ImportBatch};
-use crate::StoreError;
+use super::{ColdError, Extent, ImportBatch};
 use crate::branching::{Agreement, InteriorComparisons, choose_branch, compare_expired, compute_hashes, get_end_hash};
 use crate::index::{Entry, Node, Search};
 use crate::ranges::{Branch, Layer, StreamRanges};
 use crate::reader::Reader;
+use crate::{Store, StoreError};
 
 /// Earlier releases could mix two branches in one rewrite and declare both as replaced. So a replaced
 /// extent of a fork is compared with its replacement at this many entries, and stays if one differs.
@@ -214,6 +214,19 @@ pub(super) async fn assign_branches(
         assignment.removed = removed;
     }
     Ok(assignment)
+}
+
+impl Store {
+    /// Returns whether both `extents` have the same entry at `sequence`, or `None` if damage or expiry hides that.
+    pub async fn compare_extents(&self, extents: [&Extent; 2], sequence: u64) -> Result<Option<bool>, StoreError> {
+        let nodes = extents.map(|extent| Node::Stored(Arc::new([extent.to_entry(0, Default::default())]), 0));
+        let branches = Branches { reader: &self.reader, nodes: Vec::new(), held: StreamRanges::default() };
+        Ok(match branches.compare_nodes(nodes.each_ref(), sequence).await? {
+            Agreement::Equal => Some(true),
+            Agreement::Different => Some(false),
+            Agreement::Expired | Agreement::Unknown => None,
+        })
+    }
 }
 
 impl Assignment {
