@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cbb_client::{LostInput, Robot};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::input_file::InputFile;
+use crate::relays::{MissingRelays, RELAY_REMOVAL_DELAY, RelayNames};
 use crate::session::STOP_TIMEOUT;
 use crate::stream::InputStream;
 
@@ -22,6 +23,10 @@ struct InputStatus {
     end_time: Option<u64>,
     /// Set if the last connection ended without closing the input.
     failure: Option<LostInput>,
+    /// The relay that opened it last.
+    relay: Option<String>,
+    /// Set if the last connection closed the input.
+    closed_at: Option<Instant>,
 }
 
 struct Inputs {
@@ -29,6 +34,7 @@ struct Inputs {
     statuses: HashMap<String, InputStatus>,
     /// The monotonic end times of those that only earlier runs have opened.
     earlier_end_times: HashMap<String, u64>,
+    missing_relays: MissingRelays,
 }
 
 impl Inputs {
@@ -43,6 +49,14 @@ impl Inputs {
         earlier.truncate(MAX_INPUT_COUNT);
         self.statuses.iter().map(|(name, status)| (name.clone(), status.end_time)).chain(earlier).collect()
     }
+
+    /// Returns the relays that are expected after a reboot at `time`.
+    fn list_expected_relays(&self, time: Instant) -> RelayNames {
+        let is_expected = |status: &InputStatus| status.closed_at.is_none_or(|it| time < it + RELAY_REMOVAL_DELAY);
+        let started = self.statuses.iter().filter(|(_, status)| is_expected(status));
+        let started = started.filter_map(|(name, status)| Some((name.clone(), status.relay.clone()?)));
+        self.missing_relays.get_names().clone().into_iter().chain(started).collect()
+    }
 }
 
 /// The inputs that a robot's agents have opened, by name.
@@ -56,6 +70,8 @@ pub struct InputTable {
 /// An input with a connection. Dropping it without [`OpenInput::close`] is a failure.
 pub(crate) struct OpenInput {
     name: String,
+    /// As in [`RelayNames`].
+    pub relay: String,
     robot: Robot,
     table: InputTable,
     /// The monotonic time of the last request, which is the last evidence that the relay was running.
@@ -69,14 +85,18 @@ impl InputTable {
     /// Continues the table in `robot_directory`, which `robot` has locked. No request waits for its writes.
     pub fn open(robot_directory: &Path, robot: &Robot) -> Self {
         let (file, (write_requests, requests)) = (InputFile::new(robot_directory), mpsc::channel());
-        let earlier_end_times = file.read_end_times(robot.get_monotonic_time());
-        let inputs = Arc::new(Mutex::new(Inputs { statuses: HashMap::new(), earlier_end_times }));
+        let (earlier_end_times, relays) = file.read_inputs(robot.get_monotonic_time());
+        let missing_relays = MissingRelays::new(relays, robot);
+        let inputs = Arc::new(Mutex::new(Inputs { statuses: HashMap::new(), earlier_end_times, missing_relays }));
         let table = Self { inputs: inputs.clone(), write_requests };
         std::thread::spawn(move || {
             for _request in &requests {
                 let _further_requests = Vec::from_iter(requests.try_iter());
-                let end_times = inputs.lock().list_end_times();
-                file.write_end_times(end_times);
+                let (end_times, relays) = {
+                    let inputs = inputs.lock();
+                    (inputs.list_end_times(), inputs.list_expected_relays(Instant::now()))
+                };
+                file.write_inputs(end_times, relays);
             }
         });
         if !table.inputs.lock().is_empty() {
@@ -101,8 +121,9 @@ impl InputTable {
         }
     }
 
-    pub(crate) fn open_input(&self, name: String, robot: &Robot, request_time: u64) -> OpenInput {
+    pub(crate) fn open_input(&self, name: String, relay: String, robot: &Robot, request_time: u64) -> OpenInput {
         let mut inputs = self.inputs.lock();
+        inputs.missing_relays.remove_relay(&name);
         let earlier_end_time = inputs.earlier_end_times.remove(&name);
         let status = inputs.statuses.entry(name.clone()).or_default();
         let end_time = status.end_time.take().or(earlier_end_time);
@@ -110,9 +131,11 @@ impl InputTable {
             robot.report_loss_since(end_time);
         }
         (status.connection_count, status.failure) = (status.connection_count + 1, None);
+        (status.relay, status.closed_at) = (Some(relay.clone()), None);
         self.start_write();
         OpenInput {
             name,
+            relay,
             robot: robot.clone(),
             table: self.clone(),
             request_time,
@@ -125,6 +148,13 @@ impl InputTable {
 impl OpenInput {
     pub(crate) fn close(mut self) {
         self.is_closed = true;
+        let table = self.table.clone();
+        drop(self);
+        // The relay must not be expected after a later power cut.
+        tokio::spawn(async move {
+            tokio::time::sleep(RELAY_REMOVAL_DELAY).await;
+            table.start_write();
+        });
     }
 }
 
@@ -144,7 +174,7 @@ impl Drop for OpenInput {
             inputs.remove(&std::mem::replace(&mut self.name, "\0".into()));
         }
         let status = inputs.entry(std::mem::take(&mut self.name)).or_default();
-        status.end_time = Some(self.request_time);
+        (status.end_time, status.closed_at) = (Some(self.request_time), self.is_closed.then(Instant::now));
         if !self.is_closed {
             status.failure = Some(self.robot.report_lost_input());
         }
@@ -183,5 +213,22 @@ impl InputWatchdog {
 
     pub(crate) fn add_request(&self, time: u64) {
         self.request_time.send_replace(time);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expects_no_relay_that_was_closed_long_before_a_reboot() {
+        let now = Instant::now();
+        let create_status = |(name, closed_at): (&str, _)| {
+            (name.to_owned(), InputStatus { relay: Some(name.into()), closed_at, ..InputStatus::default() })
+        };
+        let statuses = [("open", None), ("closed", Some(now))].map(create_status).into();
+        let inputs = Inputs { statuses, earlier_end_times: HashMap::new(), missing_relays: MissingRelays::default() };
+        assert_eq!(inputs.list_expected_relays(now + RELAY_REMOVAL_DELAY / 2).len(), 2);
+        assert_eq!(Vec::from_iter(inputs.list_expected_relays(now + RELAY_REMOVAL_DELAY).into_keys()), ["open"]);
     }
 }

@@ -17,6 +17,7 @@ pub mod messages;
 mod peer;
 mod pipe_holders;
 mod recorder;
+mod relays;
 #[cfg(feature = "mcap")]
 pub mod replay;
 mod request;

@@ -214,7 +214,8 @@ impl RequestExecutor {
                     if self.open_inputs.len() >= MAX_INPUT_COUNT {
                         return Err(RequestError::TooManyInputs);
                     }
-                    let input = self.inputs.open_input(name.clone(), &self.robot, arrival.earliest);
+                    let relay = self.open_inputs.values().next().map_or(&*name, |input| &input.relay).clone();
+                    let input = self.inputs.open_input(name.clone(), relay, &self.robot, arrival.earliest);
                     reopened = input.is_reopened;
                     self.open_inputs.insert(name.clone(), input);
                 }

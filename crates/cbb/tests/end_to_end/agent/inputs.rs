@@ -479,14 +479,52 @@ async fn names_missing_input_since_a_reboot_and_covers_the_downtime() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the boot without the input is covered")]
-async fn known_issue_boot_in_which_a_relay_never_starts_is_incomplete() {
+async fn boot_in_which_a_relay_never_starts_is_incomplete() {
     let cluster = start_cluster_with_cart().await;
-    simulate_reboot_with_input(&cluster).await;
+    run_agent_with_input(&cluster).await;
+    for _ in 0..2 {
+        change_clock_of_inputs(&cluster);
+        let agent = start_socket_agent(&cluster).await;
+        wait_for_reasons(&cluster, &["overflow"]).await;
+        let time = Timestamp::now();
+        wait_for_reasons(&cluster, &["overflow"]).await;
+        stop_socket_agent(agent).await;
+        assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
+    }
+    // A restart of the agent confirms the relay's removal, also for later boots.
+    for _ in 0..2 {
+        let agent = start_socket_agent(&cluster).await;
+        get_covered_time(&cluster).await;
+        stop_socket_agent(agent).await;
+        change_clock_of_inputs(&cluster);
+    }
+}
+
+#[tokio::test]
+async fn boot_is_covered_once_each_relay_has_opened_any_of_its_inputs() {
+    let cluster = start_cluster_with_cart().await;
+    let start_relay = |names: &[&str]| {
+        let recorder = connect_recorder(&cluster);
+        for name in names {
+            recorder.open_input((*name).into(), TIMEOUT).unwrap();
+        }
+        recorder
+    };
     let agent = start_socket_agent(&cluster).await;
-    let reasons = list_reasons_at(&cluster, get_covered_time(&cluster).await, "").await;
+    let relays = [start_relay(&["/odom", "/scan"]), start_relay(&["can0"])];
     stop_socket_agent(agent).await;
-    assert!(!reasons.is_empty(), "the boot without the input is covered");
+    drop(relays);
+    change_clock_of_inputs(&cluster);
+
+    let agent = start_socket_agent(&cluster).await;
+    let _first_relay = start_relay(&["/scan", "/map"]);
+    wait_for_reasons(&cluster, &["overflow"]).await;
+    let time = Timestamp::now();
+    wait_for_reasons(&cluster, &["overflow"]).await;
+    assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
+    let _second_relay = start_relay(&["can0"]);
+    get_covered_time(&cluster).await;
+    stop_socket_agent(agent).await;
 }
 
 /// Returns once the agent has stored its open input.
@@ -500,6 +538,10 @@ async fn start_stdio_agent_with_input(cluster: &TestCluster) -> Child {
 /// Stores a closed input with the clock id of another boot.
 async fn simulate_reboot_with_input(cluster: &TestCluster) {
     run_agent_with_input(cluster).await;
+    change_clock_of_inputs(cluster);
+}
+
+fn change_clock_of_inputs(cluster: &TestCluster) {
     let path = cluster.get_path("cart/inputs.json");
     let mut contents: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     contents["clock_id"] = json!("earlier boot");
