@@ -48,7 +48,8 @@ impl Context {
             return Ok(None);
         }
         // A copy that has expired since has no hashes, and its original must not return.
-        let is_copied = self.list_uncopied_sequences(extent, &damaged.intersect(losses), others, false).await?.is_empty();
+        let is_copied =
+            self.list_uncopied_sequences(extent, &damaged.intersect(losses), others, false).await?.is_empty();
         Ok(Some(is_copied && self.is_beyond_repair(extent).await))
     }
 
@@ -57,7 +58,8 @@ impl Context {
         if damaged.is_empty() || !self.is_beyond_repair(extent).await {
             return Ok(false);
         }
-        let sequences = self.list_uncopied_sequences(extent, damaged, &[], self.is_forked(extent.summary.stream)).await?;
+        let sequences =
+            self.list_uncopied_sequences(extent, damaged, &[], self.is_forked(extent.summary.stream)).await?;
         let (shards, robot) = (self.cluster.list_shards(), extent.summary.stream.robot);
         let Some(shard) = shards.iter().find(|it| it.robots.binary_search(&robot).is_ok()) else { return Ok(false) };
         let pass = Pass { copied: Some((extent.clone(), sequences)), ..Pass::default() };

@@ -143,7 +143,10 @@ pub(crate) fn insert_records(
 }
 
 /// Fails if an extent that makes records `duplicates` by its end hash is destroyed, so that they are sent again.
-async fn confirm_archived(reader: Reader, duplicates: Vec<(StreamKey, Branch, SequenceRange)>) -> Result<(), StoreError> {
+async fn confirm_archived(
+    reader: Reader,
+    duplicates: Vec<(StreamKey, Branch, SequenceRange)>,
+) -> Result<(), StoreError> {
     for (stream, branch, sequences) in duplicates {
         let before = SequenceSet::from_iter([sequences]).intersect(&reader.get_archived_sequences(&stream));
         // An outage of the archive shows no loss, and must not stop uploads.

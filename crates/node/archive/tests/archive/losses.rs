@@ -267,7 +267,8 @@ async fn destroy_first_block(objects: &InMemory, path: &Path) {
 async fn copy_of_a_destroyed_block_of_a_fork_is_served() {
     let chain = TestChain::generate(0, 1000);
     for (fork_sequence, resent_index) in [(900, 0), (900, 4), (500, 4), (200, 0), (200, 2), (200, 4)] {
-        let (records, branch) = (build_two_blocks(&chain), chain.fork_at(fork_sequence).build_record(fork_sequence, 999));
+        let (records, branch) =
+            (build_two_blocks(&chain), chain.fork_at(fork_sequence).build_record(fork_sequence, 999));
         let cluster = SingleShard { expects_damage: true, ..SingleShard::default() };
         let losses = cluster.losses.clone();
         let (store, archive, objects) = open_node_with_objects(cluster).await;

@@ -171,6 +171,11 @@ impl Continuity {
         }
     }
 
+    /// Whether `header_id` shows that no message of the topic `name` is missing since the previous one.
+    pub fn is_next_header_id(&self, name: &str, header_id: Option<u32>) -> bool {
+        self.headers.get(name).is_some_and(|previous| Some(previous.header_id.wrapping_add(1)) == header_id)
+    }
+
     /// Compares the `headerId` of a message of the topic `name` with the previous one.
     /// Returns whether messages are missing between them.
     pub fn check_header_id(

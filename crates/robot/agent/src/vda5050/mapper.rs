@@ -75,6 +75,10 @@ struct Vehicle {
     orders: VecDeque<(OrderKey, Option<Token>)>,
     /// The order that the last state reported, and the message that it was matched with.
     reported_order: Option<(OrderKey, Option<Token>)>,
+    /// Whether the bridge can have missed a message of any topic since the last state.
+    can_have_missed_message: bool,
+    /// Whether that can be an order, which any order until the next state can repeat.
+    can_have_missed_order: bool,
     alarms: Alarms,
 }
 
@@ -118,6 +122,7 @@ impl Vehicle {
     /// A missed message can have replaced any order that the vehicle has not reported yet.
     fn mark_orders_ambiguous(&mut self) {
         self.orders.iter_mut().for_each(|(_, token)| *token = None);
+        self.can_have_missed_message = true;
     }
 
     fn add_order(&mut self, key: OrderKey, token: Option<Token>) {
@@ -180,7 +185,9 @@ impl MessageMapper {
     }
 
     pub(super) fn restore_continuity(&mut self, vehicle: &str, continuity: Continuity, alarms: Alarms) {
-        self.vehicles.insert(vehicle.into(), Vehicle { continuity, alarms, is_observed: true, ..Vehicle::default() });
+        let restored =
+            Vehicle { continuity, alarms, is_observed: true, can_have_missed_message: true, ..Vehicle::default() };
+        self.vehicles.insert(vehicle.into(), restored);
     }
 
     /// Notes that the bridge misses all messages until its next subscription.
@@ -271,10 +278,12 @@ impl MessageMapper {
         // The broker sends `connection` as a last will, with an outdated `headerId`.
         if name != "connection" {
             let header_id = read_integer(&document["headerId"]);
+            let is_next = vehicle.continuity.is_next_header_id(name, header_id);
             let has_loss = vehicle.continuity.check_header_id(name, header_id, message.sent_after, event, sink);
             if has_loss && name == "order" {
                 vehicle.mark_orders_ambiguous();
             }
+            vehicle.can_have_missed_order |= name == "order" && vehicle.can_have_missed_message && !is_next;
         }
         let event = Event { event_type: &format!("vda5050.{name}"), pose: read_pose(&document), ..*event };
         if TIMED_TOPICS.as_flattened().contains(&name)
@@ -285,11 +294,12 @@ impl MessageMapper {
         if name == "state" {
             let citation = order.and_then(|key| vehicle.match_order(key, sink)).map(Citation::from);
             vehicle.continuity.handle_state(message.received_at, sink);
+            (vehicle.can_have_missed_message, vehicle.can_have_missed_order) = (false, false);
             self.has_heard_state = true;
             let citation = sink.record_event(&Event { citations: citation.as_slice(), ..event }).map(Citation::from);
             vehicle.alarms.record_state_changes(&document, &Event { citations: citation.as_slice(), ..event }, sink);
         } else {
-            let token = sink.record_event(&event);
+            let token = sink.record_event(&event).filter(|_| !vehicle.can_have_missed_order);
             order.filter(|_| name == "order").into_iter().for_each(|key| vehicle.add_order(key, token));
         }
         Ok(())

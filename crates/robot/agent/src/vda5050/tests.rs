@@ -393,3 +393,26 @@ fn cites_no_unreported_order_that_a_missed_message_can_have_replaced() {
         }
     }
 }
+
+#[test]
+fn cites_no_order_that_can_repeat_a_missed_one() {
+    let other_order = |header_id: u32| ("order", json!({"headerId": header_id, "orderId": "b"}));
+    let other_state = ("state", json!({"headerId": 0}));
+    for (earlier, is_disconnected, later, is_cited) in [
+        (vec![other_order(0)], false, vec![create_order(2)], false),
+        (vec![other_order(0)], false, vec![other_order(2), create_order(3)], false),
+        (vec![other_order(0)], false, vec![other_order(2), other_state.clone(), create_order(3)], true),
+        (vec![other_order(0)], true, vec![create_order(1)], true),
+        (vec![other_state.clone()], true, vec![create_order(1)], false),
+        (vec![other_state.clone()], true, vec![other_state.clone(), create_order(1)], true),
+    ] {
+        let mut fixture = Fixture::new(&earlier);
+        if is_disconnected {
+            fixture.mapper.end_subscription();
+        }
+        for (name, message) in later.iter().chain([&create_state(1)]) {
+            fixture.send_message(&format!("uagv/v2/acme/7/{name}"), &message.to_string(), false);
+        }
+        assert_eq!(fixture.output.lines.last().unwrap().contains("cites"), is_cited, "{earlier:?}, {later:?}");
+    }
+}

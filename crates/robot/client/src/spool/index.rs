@@ -257,7 +257,8 @@ impl SpoolIndex {
             {
                 return Some((self.take_mergeable_segments(*key, 0), !self.windows.is_empty()));
             }
-            let is_unsaved = |(chain, sequence)| self.chains.get(&chain).is_some_and(|(held, _)| held.contains(sequence));
+            let is_unsaved =
+                |(chain, sequence)| self.chains.get(&chain).is_some_and(|(held, _)| held.contains(sequence));
             if self.boot_starts.iter_starts().any(is_unsaved)
                 && let Some((key, _)) = (candidates.clone())
                     .take_while(|(key, _)| self.blocked_key.is_none_or(|blocked_key| **key < blocked_key))

@@ -13,7 +13,9 @@ use super::link::{Link, report_failure};
 use super::paced_stream::PacedNetwork;
 use super::pacer::RECENT_BACKLOG_AGE;
 use crate::shared::Shared;
-use crate::spool::{EncodedSegment, Frame, SegmentBatch, SegmentDescriptor, SegmentKey, SpoolDirectory, SpoolIndex, rebatch_file};
+use crate::spool::{
+    EncodedSegment, Frame, SegmentBatch, SegmentDescriptor, SegmentKey, SpoolDirectory, SpoolIndex, rebatch_file,
+};
 
 /// A node that owes an answer and sends nothing for this long is asked for the time.
 const PING_DELAY: Duration = Duration::from_secs(2);
@@ -283,7 +285,9 @@ impl BacklogLane {
                 };
             let (frames, is_expedited) = {
                 let index = &mut shared.uplink.lock().index;
-                let take = |index: &mut SpoolIndex| index.take_backlog_segments(Instant::now(), credit_bytes > 0, get_clock_offset);
+                let take = |index: &mut SpoolIndex| {
+                    index.take_backlog_segments(Instant::now(), credit_bytes > 0, get_clock_offset)
+                };
                 let (mut frames, is_expedited) = take(index)?;
                 // The start of a boot would be merged with the segments after it, and wait for their transfer.
                 while !is_expedited
