@@ -20,8 +20,7 @@ Rejected: dating the boot entry at the clock's start. After such a move its inte
 **Cost.** Each boot of a robot with a relay has one `overflow`, which clears the zone and ends the retained values from before
 it, as a restart of the relay does. If that boot never gets an anchor, the span has all the downtime.
 
-**Open.** A boot in which the relay never opens its input is covered. The agent sees the same as when the relay was removed on
-purpose, and declaring that would leave such a robot incomplete for good (`known_issue_boot_in_which_a_relay_never_starts_is_incomplete`).
+A boot in which the relay never opens its input has [its own rule](boot-without-relay.md).
 
 **Test.** `names_missing_input_since_a_reboot_and_covers_the_downtime`, `declared_loss_leaves_the_earlier_downtime_covered`,
 `declared_loss_reaches_no_further_than_its_boot_count`, and the vectors `dating` and `loss-since-reboot`. The first replaces a test whose simulated reboot kept the monotonic clock, so that it had no downtime.

@@ -1,21 +1,31 @@
-# Salvaged events of an unanchored fork have false intervals
+# Salvaged events of an unanchored fork had false intervals
 
-**Found by** an independent test of a review's leads, by a model. **Not fixed.**
+**Found by** an independent test of a review's leads, by a model.
 
-**How it shows.** A robot uploads live events ahead of its backlog, boots from an image that precedes that backlog, records offline, and is
-salvaged. The new branch lies in the hole, and is bounded by the earlier receipts of the entries after it.
+**Symptom.** A robot uploads live events ahead of its backlog, boots from an image that precedes that backlog, records offline, and is
+salvaged. The new branch lay in the hole, and was bounded by the earlier receipts of the entries after it.
 
-**Why bounds still cross a hole.** The stored records equal those of an honest robot whose backlog is partly uploaded: boots and `hlc` ascend, and the
-entries before the hole arrive later. An honest robot's offline boot needs the bounds from after the hole. Without them, `latest` no longer ascends along the
-chain, which the evaluation and the index's search for a window both rely on; raising the later entries instead would widen every live event of a reconnect storm.
-A wall clock that is ahead of those receipts would show it, but would also give a fork finding to each robot whose clock is wrong.
+**Cause.** The stored records equal those of an honest robot whose backlog is partly uploaded: boots and `hlc` ascend, and the entries before the hole
+arrive later. No rule of evaluation can tell the two apart, so the evidence has to be saved before the original spool is gone.
 
-**What could fix it.** Only the salvage knows that the spool ends before entries that the cluster holds. The store would have to keep such
-records on a branch of their own until the hole is filled, without calling that a fork.
+**Fix.** The robot uploads the first segment of each unsaved run ahead of other backlog, without credit, like a genesis entry. That segment has one entry, and
+rebatching leaves it unmerged. A restored image starts the same boot number again, so its hashes or its clocks conflict with a saved entry, and the
+existing rules for forks apply. No format or rule of evaluation changes, and an honest spool cannot conflict with itself.
+
+**Cost.** One small segment more for each run. Each splits the hole, so a backlog that is never uploaded gives a `gap` finding for each run, and a window can have more
+`backlog_pending` spans. Hence the limit of 64 runs. Not measured.
 
 **Tried and undone.** If a spool ended in unanchored boots inside a hole, and its wall clock did not fit the entries around that hole, the salvage saved those
-boots as `unsealed`, which is a branch of its own. That gave true intervals. But independent tests of the fixes, by a model, showed that the fork then stayed
-unreported after the hole was filled, and that an old copy of an honest spool with a wrong wall clock lost its seals. Keeping one seal fixed the first. No rule
-excludes the second, because both spools can be equal in every field, and that copy can be the last one.
+boots as `unsealed`. An old copy of an honest spool with a wrong wall clock then lost its seals.
 
-**Test.** `known-issues/cases/unanchored_fork_gets_false_interval.py`, which is expected to fail.
+**Rejected on paper.**
+
+- Carrying no bound across an unlinked hole. An evaluation cannot tell a hole from entries that a query did not load, and an honest backlog is always received after
+  its successors, so intervals would depend on the route. `latest` would also stop ascending along a chain, which the index's search for a window needs.
+- Calling it a fork if `cbb.clock` states one clock for both sides and that clock decreases. It misses every real reboot, and accuses a robot whose clock jumps back.
+
+**What remains.** The start of the run can be unsaved: the agent is of an earlier release, it stopped before its backlog lane connected, the run's key was not registered yet, or it
+had over 64 runs since the image. An image of a running agent also stays unseen if the new boot ends at a lower uptime and `hlc` than the original's began.
+`known-issues/cases/unanchored_fork_gets_false_interval.py` shows the limit of runs, and is expected to fail.
+
+**Test.** `image_from_before_the_backlog_is_not_dated_by_later_live_entries` and `uploads_the_start_of_each_boot_ahead_of_a_slow_backlog`.

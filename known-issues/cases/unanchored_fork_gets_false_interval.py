@@ -1,7 +1,7 @@
 """An event's true time lies within its interval, and its window lists it.
 
-Trigger: a robot restarts twice, and uploads live events ahead of its backlog. It then boots from an image that
-precedes that backlog, records offline, and its spool is salvaged. The new branch lies in the hole.
+Trigger: a robot has more unsaved runs than it uploads the starts of, and uploads live events ahead of its backlog. It
+then boots from an image that precedes that backlog, records offline, and is salvaged. The new branch lies in the hole.
 Expected: a query of the new event's true time lists it.
 With --control, the robot is not restored.
 """
@@ -12,6 +12,8 @@ import time
 
 from harness.cluster import SECOND, Cluster, parse_time
 from harness.outcome import IS_CONTROL, run_main
+
+UPLOADED_START_COUNT = 64
 
 
 def run_scenario():
@@ -26,6 +28,10 @@ def run_scenario():
         for _ in range(200):
             agent.record_event(payload=os.urandom(20000).hex())
         agent.stop_process()
+        for _ in range(UPLOADED_START_COUNT):
+            agent.start_process("--offline")
+            agent.record_event()
+            agent.stop_process()
         time.sleep(2.5)
         agent.start_process("--upload-limit", "8000")
         time.sleep(2.5)
