@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use cbb_control_state::{Command, ControlState, RECOVERY_PASS_COUNT};
+use cbb_control_state::{Command, ControlState, NodeStatus, RECOVERY_PASS_COUNT};
 use cbb_format::{Finding, FindingKind, RobotId};
 use cbb_platform::{Platform, WorkClass};
 
@@ -97,10 +97,17 @@ pub async fn recover_superseded_states(
             continue;
         };
         control.confirm_version().await?;
-        for _ in 0..RECOVERY_PASS_COUNT {
-            propose_commands(control, control.get_state().list_recovery_commands(&applied.state)).await?;
+        let node = control.get_node_id();
+        // Replicas do not wait for the data of a lost node. The leader reactivates one that it hears from.
+        if control.get_state().nodes.get(node).is_some_and(|node| node.status == NodeStatus::Lost) {
+            return Err(ControlError::Unavailable(format!("node {node} is still declared lost")));
         }
-        let commands = control.get_state().list_replica_commands(&applied.state, control.get_node_id());
+        for _ in 0..RECOVERY_PASS_COUNT {
+            let state = control.get_state();
+            let late_node = (!state.is_being_restored()).then_some(node);
+            propose_commands(control, state.list_late_recovery_commands(&applied.state, late_node)).await?;
+        }
+        let commands = control.get_state().list_replica_commands(&applied.state, node);
         propose_commands(control, commands).await?;
         let state = control.get_state();
         let robots = state.list_unrecovered_robots(&applied.state).into_iter();

@@ -18,6 +18,12 @@ pub const QUORUM_SIZE: usize = 2;
 /// The nodes that store a shard. The first live one is the shard's primary.
 pub type ReplicaSet = [NodeId; REPLICA_COUNT];
 
+/// Whether `set` names one node three times. As a previous set, it marks data that only that node may hold: reads and
+/// copies need that node. No write was ever acknowledged by such a set.
+pub fn is_single_node_set(set: &ReplicaSet) -> bool {
+    set.iter().all(|node| *node == set[0])
+}
+
 /// A group of robots that are stored on the same nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
@@ -65,7 +71,7 @@ impl Shard {
 
     /// Whether the current or a previous replica set has exactly the nodes of `replicas`.
     pub(crate) fn has_replica_set(&self, replicas: &ReplicaSet) -> bool {
-        self.previous.iter().chain([&self.replicas]).any(|set| replicas.iter().all(|node| set.contains(node)))
+        self.previous.iter().chain([&self.replicas]).any(|set| BTreeSet::from(*set) == BTreeSet::from(*replicas))
     }
 
     /// Returns the members of the current and the previous replica sets.
@@ -281,7 +287,8 @@ impl ControlState {
 
     pub(crate) fn recover_replicas(&mut self, id: ShardId, replicas: ReplicaSet) -> Result<(), CommandError> {
         let mut shard = Shard::clone(self.shards.require(id)?);
-        if !shard.has_replica_set(&replicas) {
+        // A single node adds robots, which a copy that began in the present epoch would miss.
+        if is_single_node_set(&replicas) || !shard.has_replica_set(&replicas) {
             shard.previous.extend([replicas, shard.replicas]);
             shard.copied_by.clear();
             shard.epoch = self.version;

@@ -15,6 +15,12 @@ impl ControlState {
     /// `superseded` has, and that extend the retention rules and clock error bounds to its own. They undo no later change
     /// but a shorter rule or bound, so `superseded` may be of any age. One that conflicts with such a change fails.
     pub fn list_recovery_commands(&self, superseded: &Self) -> Vec<Command> {
+        self.list_late_recovery_commands(superseded, None)
+    }
+
+    /// As [`Self::list_recovery_commands`]. A `late_node` has returned after the end of the restoration, so the replicas
+    /// have recovered without it. The shards that get its robots then need that node until they have copied from it.
+    pub fn list_late_recovery_commands(&self, superseded: &Self, late_node: Option<NodeId>) -> Vec<Command> {
         let mut commands = Vec::new();
         for LogKey { verifier_key, recorder_key, .. } in superseded.transparency.settings.keys.iter().cloned() {
             if self.transparency.settings.keys.iter().all(|key| key.verifier_key != verifier_key) {
@@ -25,7 +31,8 @@ impl ControlState {
         let nodes = superseded.nodes.iter().filter(|node| !self.nodes.list_missing_keys(node).is_empty());
         commands.extend(nodes.map(|node| Command::RecoverNodeKeys(Box::new(Node::clone(node)))));
         commands.extend(superseded.sites.iter().flat_map(|site| self.list_site_commands(site)));
-        commands.extend(superseded.shards.iter().filter_map(|shard| self.create_robots_command(superseded, shard)));
+        commands
+            .extend(superseded.shards.iter().filter_map(|old| self.create_robots_command(superseded, old, late_node)));
         let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
         commands.extend(robots.filter_map(|robot| self.list_robot_commands(superseded, robot)).flatten());
         for old in self.list_unrecovered_robots(superseded) {
@@ -101,7 +108,7 @@ impl ControlState {
     }
 
     /// Returns the command that registers `old` and those of its robots which this state lacks, once it has their sites.
-    fn create_robots_command(&self, superseded: &Self, old: &Shard) -> Option<Command> {
+    fn create_robots_command(&self, superseded: &Self, old: &Shard, late_node: Option<NodeId>) -> Option<Command> {
         let robots =
             superseded.robots.iter_shard(old.id).filter(|it| !it.is_recorder && !self.has_conflicting_robot(it));
         let robots = Vec::from_iter(robots.filter_map(|robot| {
@@ -109,7 +116,14 @@ impl ControlState {
         }));
         let mut commands = Vec::from_iter(self.create_shard_command(superseded, old));
         if !robots.is_empty() {
-            commands.push(Command::RecoverRobots { robots, replica_sets: self.convert_replica_sets(old)? });
+            let mut replica_sets = self.convert_replica_sets(old)?;
+            if let Some(replicas) = late_node.filter(|it| old.list_nodes().contains(it)).map(|it| [it; REPLICA_COUNT]) {
+                match self.shards.get(old.id) {
+                    Some(_) => commands.push(Command::RecoverReplicas { shard: old.id, replicas }),
+                    None => replica_sets.insert(0, replicas),
+                }
+            }
+            commands.push(Command::RecoverRobots { robots, replica_sets });
         }
         (!commands.is_empty()).then_some(Command::Atomic(commands))
     }

@@ -1,6 +1,6 @@
 //! Decides from the replicas' ranges where to read each entry, and whether it is saved.
 
-use cbb_control_state::{QUORUM_SIZE, ReplicaSet};
+use cbb_control_state::{QUORUM_SIZE, ReplicaSet, is_single_node_set};
 use cbb_format::{ChainRange, Hash, NodeId, SequenceSet};
 
 /// What one replica holds of one stream.
@@ -92,7 +92,9 @@ pub(crate) fn split_by_holders(
     }
     groups.retain(|(sequences, holders)| !sequences.is_empty() && !holders.is_empty());
     let create_portion = |(sequences, holders): (SequenceSet, Vec<NodeId>)| Portion {
-        is_saved: replica_sets.iter().any(|set| has_quorum(set, |node| holders.contains(&node))),
+        is_saved: replica_sets
+            .iter()
+            .any(|set| !is_single_node_set(set) && has_quorum(set, |node| holders.contains(&node))),
         sequences,
         holders,
     };

@@ -1,10 +1,12 @@
 //! Restores of a cluster whose layout, rules or clocks differ from those of its backup.
 
+use cbb_fleet_simulator::NodeFaults;
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 
 use super::{destroy_node, format_restore, restore_cluster, restore_cluster_on};
 use crate::harness::{TestCluster, list_field, wait_until};
+use crate::investigation::list_reasons;
 use crate::node_faults::{FAULT_SETTING, set_faults};
 use crate::operations::{list_nodes, list_shards};
 use crate::robot_session::{enroll_robot, list_finding_kinds, run_agent, run_query, select_since};
@@ -114,7 +116,7 @@ async fn restore_is_dated_by_the_nodes_and_not_by_the_machine_that_runs_it() {
     let (cluster, offset) = (TestCluster::start_with(3, FAULT_SETTING).await, SignedDuration::from_hours(30 * 24));
     cluster.run("backup --output backup").await.assert_success();
     cluster.nodes.stop().await.unwrap();
-    let faults = cbb_fleet_simulator::NodeFaults { clock_offset_ns: offset.as_nanos() as i64, ..Default::default() };
+    let faults = NodeFaults { clock_offset_ns: offset.as_nanos() as i64, ..Default::default() };
     (0..3).for_each(|index| set_faults(&cluster, index, faults.clone()));
     let stop_time = Timestamp::now() + offset;
     restore_cluster(&cluster).await;
@@ -294,14 +296,68 @@ async fn known_issue_namesake_at_another_site_hides_the_events_of_a_lost_node() 
     assert_lost_node_returns_events("yard", Some("cart")).await;
 }
 
-/// It is expected to fail, but depends on timing, so neither outcome fails the suite.
-#[tokio::test]
-async fn known_issue_node_that_was_declared_lost_returns_no_witness_times() {
-    let check = std::panic::AssertUnwindSafe(check_witness_times_of_a_lost_node());
-    eprintln!("has_failed={}", futures::FutureExt::catch_unwind(check).await.is_err());
+/// Returns a robot from a node that was declared lost, and that reaches its peers while they cannot reach it.
+async fn assert_returned_robot_is_unavailable_until_its_node_is_read(is_shard_in_backup: bool) {
+    let (cluster, start) = (TestCluster::start_with(3, FAULT_SETTING).await, Timestamp::now());
+    if is_shard_in_backup {
+        enroll_robot(&cluster, "gate").await;
+    }
+    cluster.run("backup --output backup").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    record_everywhere(&cluster, "cart").await;
+    restore_without_last_node(&cluster).await;
+    for command in ["node declare-lost node-3", "site create yard"] {
+        wait_until(command, async || (cluster.run(command).await.status == 0).then_some(())).await;
+    }
+    let cuts = [(cluster.nodes.get_node_config(2).listen_address.to_string(), Default::default())].into();
+    let faults = NodeFaults { cuts, ..NodeFaults::default() };
+    for index in 0..2 {
+        // A start reads the faults before it opens a connection.
+        cluster.nodes.stop_node(index).await.unwrap();
+        set_faults(&cluster, index, faults.clone());
+        cluster.nodes.start_node(index).await.unwrap();
+        cluster.nodes.wait_until_node_ready(index).await.unwrap();
+    }
+    start_lost_node(&cluster).await;
+
+    // The replicas cannot copy from the node, and save new events nevertheless.
+    let other_types = Vec::from_iter(is_shard_in_backup.then_some("gate"));
+    for robot in &other_types {
+        run_agent(&cluster, robot, "", &json!({"type": robot}).to_string()).await.assert_success();
+    }
+    let selection = json!({"site": "plant", "from": start.to_string(), "to": Timestamp::now().to_string()});
+    let query = json!({"selection": selection});
+    let answer: Value = cluster.nodes.client().with_single_endpoint(0).post_json("/v1/query", &query).await.unwrap();
+    assert_eq!(list_field(&answer["events"], "type"), other_types);
+    assert!(list_reasons(&answer).contains(&"cart replicas_unavailable".to_owned()), "{}", answer["incomplete"]);
+
+    (0..2).for_each(|index| set_faults(&cluster, index, NodeFaults::default()));
+    wait_for_event(&cluster, start, "plant", "cart").await;
+    record_everywhere(&cluster, "cart").await;
+    wait_until("the replicas have copied from the node", async || {
+        list_shards(&cluster).await.iter().all(|shard| shard["copying"] == json!([])).then_some(())
+    })
+    .await;
+    cluster.nodes.kill_node(2).await.unwrap();
+    let answer = run_query(&cluster, &select_since(start)).await;
+    assert_eq!(list_field(&answer["events"], "type"), [&["cart"][..], &other_types, &["cart"]].concat());
+    assert!(!list_field(&answer["incomplete"], "reason").contains(&"replicas_unavailable"), "{answer}");
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
 }
 
-async fn check_witness_times_of_a_lost_node() {
+#[tokio::test]
+async fn robot_that_returns_to_a_shard_of_the_backup_is_unavailable_until_its_node_is_read() {
+    assert_returned_robot_is_unavailable_until_its_node_is_read(true).await;
+}
+
+#[tokio::test]
+async fn robot_that_returns_to_a_new_shard_is_unavailable_until_its_node_is_read() {
+    assert_returned_robot_is_unavailable_until_its_node_is_read(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the events lost their witness time")]
+async fn known_issue_node_that_was_declared_lost_returns_no_witness_times() {
     let (cluster, start) = (TestCluster::start().await, Timestamp::now());
     let _witness = start_witness(&cluster, "insurer").await;
     cluster.run("backup --output backup").await.assert_success();
