@@ -18,5 +18,5 @@ directory that the operator chose, if all nodes share it.
 
 The machine often does know: `/etc/fstab` lists the directory, and `/proc/self/mounts` does not. A node now writes no
 marker into such an empty directory. A mount that only a systemd unit, a script or a container's host makes leaves no such
-evidence, and stays a known issue. The test, `only_an_empty_configured_mount_point_without_its_mount_is_unused`, supplies
+evidence, and stays a known issue, which `known_issue_first_pass_writes_below_a_missing_mount` shows. The test, `only_an_empty_configured_mount_point_without_its_mount_is_unused`, supplies
 its own tables, so no test covers the reading of the real ones.

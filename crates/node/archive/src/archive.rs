@@ -170,8 +170,8 @@ impl ColdTier for Context {
         self.cluster.list_shards().iter().any(|shard| shard.robots.binary_search(&robot).is_ok())
     }
 
-    fn has_imported_catalog(&self) -> bool {
-        self.is_position_current()
+    fn needs_first_import(&self) -> bool {
+        !self.is_position_current() && !self.has_archive_never_worked()
     }
 
     async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError> {

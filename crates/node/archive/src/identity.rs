@@ -37,6 +37,16 @@ impl Context {
         self.objects.check_location().await
     }
 
+    /// Whether the adoption of the shared archive fails, so that nothing has been archived. A restored state can be
+    /// older than an adoption, and an earlier release archived without one.
+    pub fn has_archive_never_worked(&self) -> bool {
+        self.is_shared
+            && self.cluster.get_archive_id().is_none()
+            && self.cluster.get_restoration_id().is_none()
+            && self.store.get_import_checkpoint().position.is_none()
+            && self.stats.lock().access_error.is_some()
+    }
+
     /// Returns the id of a marker in the archive, after writing one if there is none.
     async fn choose_candidate(&self) -> Result<u64, ArchiveError> {
         // Only the read of a marker has a short timeout.

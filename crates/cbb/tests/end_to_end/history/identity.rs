@@ -29,7 +29,7 @@ pub async fn wait_until_healthy(cluster: &TestCluster) {
 }
 
 /// Restarts a node with `directory` as its archive, or without one.
-async fn configure_node(cluster: &TestCluster, index: usize, directory: Option<&str>) {
+pub async fn configure_node(cluster: &TestCluster, index: usize, directory: Option<&str>) {
     cluster.nodes.stop_node(index).await.unwrap();
     let path = cluster.nodes.get_node_config_path(index);
     let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
@@ -143,4 +143,38 @@ async fn nodes_start_and_record_while_the_directory_is_missing() {
         std::fs::rename(&mount, &volume).unwrap();
         restart_nodes(&cluster, |_| ()).await;
     }
+}
+
+#[tokio::test]
+async fn replaced_disk_is_refilled_while_the_archive_has_never_worked() {
+    let cluster = start_with_robots("[archive]\ndirectory = '../../mount'\n", &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    for index in 0..3 {
+        cluster.nodes.kill_node(index).await.unwrap();
+        std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(index)).unwrap();
+        cluster.nodes.start_node(index).await.unwrap();
+        cluster.nodes.wait_until_ready().await.unwrap();
+    }
+    incident.assert_unchanged(&cluster).await;
+
+    std::fs::create_dir(cluster.get_path("mount")).unwrap();
+    wait_until_healthy(&cluster).await;
+    archive_everything(&cluster).await;
+    restart_nodes(&cluster, |_| ()).await;
+    incident.assert_unchanged(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the mount hides the archived events")]
+async fn known_issue_first_pass_writes_below_a_missing_mount() {
+    // The empty directory stands for a mount point that `/etc/fstab` lacks.
+    let cluster = start_with_mounted_archive().await;
+    let incident = Incident::record(&cluster, &[json!({"type": "brake"})]).await;
+    wait_until_healthy(&cluster).await;
+    archive_everything(&cluster).await;
+    std::fs::rename(cluster.get_path("mount"), cluster.get_path("hidden")).unwrap();
+    std::fs::create_dir(cluster.get_path("mount")).unwrap();
+    restart_nodes(&cluster, |_| ()).await;
+    let answer = run_query(&cluster, &incident.selection).await;
+    assert_eq!(list_types(&answer["events"]), ["brake"], "the mount hides the archived events");
 }

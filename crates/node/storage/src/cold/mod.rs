@@ -95,7 +95,7 @@ impl Store {
             };
             archived.iter().filter(is_lacking).map(|(stream, _)| stream.robot).collect()
         };
-        if !tier.has_imported_catalog() || !list_lacking_robots().is_empty() {
+        if tier.needs_first_import() || !list_lacking_robots().is_empty() {
             tier.import_catalog(&[]).await?;
         }
         match list_lacking_robots() {

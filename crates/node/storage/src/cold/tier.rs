@@ -91,8 +91,8 @@ pub trait ColdTier: Send + Sync {
     /// Whether an import reads the catalogue of `robot`. It does not once the robot's shard has left this node.
     fn imports_robot(&self, robot: RobotId) -> bool;
 
-    /// Whether the store has a position in the catalogue that is still valid.
-    fn has_imported_catalog(&self) -> bool;
+    /// Whether the store lacks a valid position in a catalogue that can have entries.
+    fn needs_first_import(&self) -> bool;
 
     /// Imports the new catalogue entries, and all entries of the shards of `restarted_robots`.
     async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError>;
