@@ -35,7 +35,10 @@ pub(crate) struct RollbackEvidence {
 impl Member {
     /// Whether no lost state can have assigned the next id of `state`, as far as an archive can show.
     pub fn can_assign_ids(&self, state: &ControlState) -> bool {
-        state.archive_id.is_none() || self.rollback.is_excluded.load(Ordering::Relaxed)
+        let RollbackEvidence { is_excluded, archived_version, has_evidence, evidence_deadline, .. } = &self.rollback;
+        let awaits_evidence = evidence_deadline.get().is_some() && !has_evidence.initialized();
+        is_excluded.load(Ordering::Relaxed)
+            || (state.archive_id.is_none() && !awaits_evidence && archived_version.get().is_none())
     }
 
     /// As [`crate::Control::is_rolled_back`].

@@ -13,6 +13,7 @@ mod missed_retention;
 mod orphans;
 mod restore;
 mod retention;
+mod rollback_before_adoption;
 mod salvage;
 mod seaweed;
 mod tiers;

@@ -29,6 +29,7 @@ const PREFIX: &str = "control";
 /// The earlier copies that stay, in case the latest is damaged.
 const KEPT_COPY_COUNT: usize = 2;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A failed write may leave a damaged copy, so the pause grows with each one, up to this.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The leader pauses after a large copy, so that it uploads no more than this on average.
@@ -79,7 +80,8 @@ pub(crate) struct StateArchiver {
     last_error: Mutex<Option<String>>,
     /// Whether this node has found, since its start, that the archive has no later state.
     has_excluded_rollback: AtomicBool,
-    /// Whether a peer has excluded a rollback, or the cluster had no archive at this node's start. It applies only to queries.
+    /// Whether a peer has excluded a rollback, or the cluster is known to have archived nothing since this node's start.
+    /// Once an archive is adopted, it applies only to queries.
     needs_no_rollback_check: AtomicBool,
     /// Set once the check at the node's start has ended, with any result.
     pub rollback_check: Arc<tokio::sync::SetOnce<()>>,
@@ -156,11 +158,21 @@ async fn list_checked_copies(node: &Node, objects: &EncryptedObjects) -> Result<
     check_rollback(node, position).await.map(|()| copies)
 }
 
-/// Fails unless the archive has been found without a later state since the start. Only a stopped node is rolled back.
+/// Returns whether the configured archive has a copy, if it answers in time. The cluster need not have adopted it.
+async fn find_any_copy(objects: &EncryptedObjects) -> Option<bool> {
+    Some(!tokio::time::timeout(LISTING_TIMEOUT, list_copies(objects)).await.ok()?.ok()?.is_empty())
+}
+
+/// Fails unless the archive has been found without a later state since the start, or is not adopted and shows no state.
+/// Only a stopped node is rolled back.
 pub(super) async fn confirm_no_rollback(node: &Node) -> Result<(), ArchiveError> {
     let archiver = &node.history.state_archiver;
     if let Some(objects) = archiver.objects.as_ref().filter(|_| !archiver.has_excluded_rollback.load(Ordering::Relaxed))
     {
+        // The rollback can have undone the adoption.
+        if node.control.get_state().archive_id.is_none() && find_any_copy(objects).await == Some(true) {
+            return list_checked_copies(node, objects).await.map(drop);
+        }
         let identity = node.history.archive.check_identity().await;
         // A cluster records also if the archive that it is configured with has never worked.
         if node.control.get_state().archive_id.is_none() {

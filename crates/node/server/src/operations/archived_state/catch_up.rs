@@ -12,6 +12,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::confirm_no_rollback;
+use super::peer_check::find_evidence;
 use crate::Node;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -105,8 +106,7 @@ pub(super) async fn run_rollback_check(node: Weak<Node>) {
     let Some(node) = node.upgrade() else { return };
     let check = async {
         // With this error the archive has a later state than this node, and no leader has confirmed that state.
-        while node.control.get_state().archive_id.is_some()
-            && let Err(ArchiveError::ControlState(_)) = confirm_no_rollback(&node).await
+        while let Err(ArchiveError::ControlState(_)) = confirm_no_rollback(&node).await
             && !node.control.get_state().state_archive.is_rolled_back
         {
             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -141,8 +141,11 @@ impl Node {
         let cause = match tokio::time::timeout(ARCHIVE_TIMEOUT, confirm_no_rollback(self)).await {
             // The control state refuses the command itself.
             _ if self.control.get_state().state_archive.is_rolled_back => return Ok(()),
+            Ok(Ok(())) | Err(_) if self.control.get_state().archive_id.is_none() => match find_evidence(self).await {
+                true => return Ok(()),
+                false => "the `[archive]` of node.toml, or a majority of the voters, does not answer".to_owned(),
+            },
             Ok(Ok(())) => return Ok(()),
-            Err(_) if self.control.get_state().archive_id.is_none() => return Ok(()),
             Ok(Err(error)) => error.to_string(),
             Err(error) => error.to_string(),
         };
