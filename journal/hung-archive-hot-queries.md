@@ -22,3 +22,6 @@ With named pipes in place of all objects, a hot query takes 14 s, as before, and
 **Test.** `reads_fail_quickly_only_while_the_store_is_silent`, `reads_fail_quickly_while_the_marker_replies_after_their_timeout`,
 `repeated_reads_of_a_hung_object_share_one_timeout_and_affect_no_other`, `retry_succeeds_if_the_store_lost_only_the_earlier_requests`,
 `unanswered_read_of_the_marker_does_not_prolong_an_outage`.
+
+**Still open.** Each further hung object costs its own timeout. A shared limit would fail the reads of intact objects.
+`known_issue_reads_of_several_hung_objects_wait_in_turn` shows it.

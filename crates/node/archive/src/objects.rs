@@ -556,6 +556,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "each hung object took its own timeout")]
+    async fn known_issue_reads_of_several_hung_objects_wait_in_turn() {
+        let (objects, _, set_delay) = create_throttled_store().await;
+        let start = Instant::now();
+        for path in ["first", "second", "third"] {
+            let object = objects.upload(path.into(), "data".into()).await.unwrap();
+            set_delay(0);
+            objects.check_location().await.unwrap();
+            set_delay(900);
+            objects.read_range(&object, 0..4).await.unwrap_err();
+        }
+        assert!(start.elapsed() < 2 * READ_TIMEOUT, "each hung object took its own timeout");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn retry_succeeds_if_the_store_lost_only_the_earlier_requests() {
         let (objects, object, set_delay) = create_throttled_store().await;
         set_delay(900);

@@ -1,5 +1,7 @@
 //! The mesh and the robot protocol, over loopback sockets.
 
+mod partition;
+
 use std::io::Write;
 use std::time::Duration;
 
@@ -24,9 +26,13 @@ impl Rpc for Echo {
 }
 
 async fn start_node(id: u8) -> (Mesh, Peer) {
+    start_node_on(Platform::system(), id).await
+}
+
+async fn start_node_on(platform: Platform, id: u8) -> (Mesh, Peer) {
     let (node_id, key) = (NodeId(id.into()), SigningKey::from_seed([id; 32]));
     let public_keys = vec![key.get_public_key()];
-    let mesh = Mesh::start(Platform::system(), node_id, key, "127.0.0.1:0").await.unwrap();
+    let mesh = Mesh::start(platform, node_id, key, "127.0.0.1:0").await.unwrap();
     mesh.register_with_attachment(|caller, Echo(value), attachment| async move { ((caller, value), vec![attachment]) });
     let peer = Peer { id: node_id, address: mesh.get_address().into(), public_keys };
     (mesh, peer)
