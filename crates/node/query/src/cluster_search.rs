@@ -15,12 +15,17 @@ use crate::loader::{EntrySet, Loader};
 use crate::messages::NameField;
 use crate::scan::Match;
 use crate::search::SearchFields;
+use crate::search_prefix::find_exact_prefix;
 use crate::session::Session;
 use crate::site_scan::{ScanOutcome, StreamSequences};
 use crate::{EventList, QueryError, Search, SearchOutput};
 
 /// A count evaluates its deferred matches in batches of one part in this many of the query memory.
 const MEMORY_SHARE: u64 = 8;
+/// A search that has enough matches is not repeated for their order once it has this many candidates, or has loaded
+/// [`MAX_ORDERED_ENTRIES`]. It names the robot whose match it cannot order.
+const MAX_ORDERED_CANDIDATES: usize = 1 << 15;
+const MAX_ORDERED_ENTRIES: u64 = 1 << 19;
 
 /// Returns the events of `answer` at `positions`. An entry that is saved in several classes has only the strongest.
 fn iter_events<'a>(answer: &'a Answer, positions: &StreamSequences) -> impl Iterator<Item = Event<'a>> {
@@ -36,6 +41,15 @@ fn collect_positions(matches: &[Match]) -> StreamSequences {
         positions.entry(found.stream).or_default().insert(SequenceRange::new(found.sequence, found.sequence));
     }
     positions
+}
+
+/// Adds the entry before the first of each stream. If that one matches too, the next does not wait for omitted ancestors.
+fn add_predecessors(positions: &mut StreamSequences) {
+    for sequences in positions.values_mut() {
+        if let Some(previous) = sequences.get_ranges().first().and_then(|range| range.first.checked_sub(1)) {
+            sequences.insert(SequenceRange::new(previous, previous));
+        }
+    }
 }
 
 /// Removes and returns those of `positions` that can be read within about `budget` entries, and at least one.
@@ -73,7 +87,7 @@ impl Session {
     }
 
     /// Lists the matches among the candidates of `outcome`, which replicas chose by their estimates of times.
-    /// Returns `None` if there can be further candidates, and too many of these lie outside the window or past the scanned time.
+    /// Returns `None` if there can be further candidates, and those can change the list.
     async fn load_matches(
         &self,
         search: &Search,
@@ -81,9 +95,14 @@ impl Session {
         mut outcome: ScanOutcome,
         deadline: Instant,
     ) -> Result<Option<(Answer, EventList)>, QueryError> {
-        let truncated_groups = if outcome.is_timed_out { Vec::new() } else { outcome.best.list_truncated_groups() };
-        let positions = collect_positions(&outcome.best.matches);
+        let (best, found_positions) = (&outcome.best, collect_positions(&outcome.best.matches));
+        let truncated_groups = if outcome.is_timed_out { Vec::new() } else { best.list_truncated_groups() };
+        let mut positions = found_positions.clone();
+        if best.is_newest_first && !truncated_groups.is_empty() {
+            add_predecessors(&mut positions);
+        }
         let mut loader = self.load_positions(sites[0], &positions).await?;
+        let can_refine_order = best.limit < MAX_ORDERED_CANDIDATES && loader.count_entries() < MAX_ORDERED_ENTRIES;
         let selection = search.selections[0].clone();
         let absent_types = loader.inspect_robots(move |_, robots| selection.list_absent_types(robots)).await;
         let unknown_types = self.list_names_unknown_everywhere(sites, NameField::Type, absent_types).await?;
@@ -96,7 +115,7 @@ impl Session {
         let filters = Vec::from_iter(search.selections.iter().zip(sites).map(|(selection, site)| {
             search.create_filter(selection, &site.list_zone_maps(selection.from, selection.to))
         }));
-        self.name_unloaded_robots(&answer, &positions, &mut fields);
+        self.name_unloaded_robots(&answer, &found_positions, &mut fields);
         let mut counts = outcome.counts;
         while !outcome.deferred.is_empty() && !fields.timed_out {
             let batch = take_batch(&mut outcome.deferred, self.options.count_memory_entries() / MEMORY_SHARE);
@@ -124,10 +143,22 @@ impl Session {
                 let scanned_count = found.clone().filter(|(event, _)| event.entry_interval().overlaps(*window)).count();
                 found.count().min(scanned_count + 1)
             };
-            if let SearchOutput::Events { limit, .. } = search.output
-                && truncated_groups.iter().any(|group| count_found(group) <= limit)
+            if let SearchOutput::Events { limit, is_newest_first } = search.output
+                && !truncated_groups.is_empty()
             {
-                return Ok(None);
+                if truncated_groups.iter().any(|group| count_found(group) <= limit) {
+                    return Ok(None);
+                }
+                let mut events = Vec::from_iter(matches.iter().map(|(event, _)| *event));
+                if is_newest_first {
+                    events.reverse();
+                }
+                let prefix = find_exact_prefix(&events, &outcome.best);
+                match prefix.uncertain_index.filter(|_| prefix.length < limit) {
+                    Some(_) if can_refine_order => return Ok(None),
+                    Some(index) => fields.add_robot(events[index].robot(), Reason::TimeUnknown.as_str()),
+                    None => {}
+                }
             }
             let list = search.create_list(SearchFields { unknown_types, ..fields }, matches, counts);
             answer.mark_as_outer_context(list.get_ids());

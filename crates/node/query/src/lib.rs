@@ -59,6 +59,7 @@ mod scan;
 mod seal_proofs;
 mod search;
 mod search_coverage;
+mod search_prefix;
 mod section_service;
 mod service;
 mod session;

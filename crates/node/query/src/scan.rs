@@ -33,8 +33,8 @@ const ROUND_BYTES: usize = 64 << 10;
 const ROUND_BLOCKS: usize = 64;
 /// The undated matches of a stream that are evaluated beyond the limit, because its branches interleave.
 const EXTRA_UNDATED_MATCHES: usize = 1024;
-/// A wider estimate is taken for that of an unanchored boot.
-const MAX_ANCHORED_WIDTH_NS: u64 = 5_000_000_000;
+/// One chain takes this many candidates, or half of them if that is more, so that its wide intervals leave room for other chains.
+const MIN_STREAM_QUOTA: usize = 1 << 14;
 
 /// An entry that matches, with the [rank](compute_rank) of its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +53,11 @@ impl Match {
     fn is_ranked(&self) -> bool {
         self.stream.class != StreamClass::Unsealed && !self.is_undated
     }
+
+    /// Returns whether the match is ranked, and sequences order the matches of its stream.
+    fn is_in_chain_order(&self) -> bool {
+        self.is_ranked() && !self.is_forked
+    }
 }
 
 /// The first or last matches in time, as many as a search returns, and all that only an evaluation can rank.
@@ -66,8 +71,9 @@ pub(crate) struct BestMatches {
 impl BestMatches {
     pub(crate) fn add(&mut self, matches: impl IntoIterator<Item = Match>) {
         self.matches.extend(matches);
-        // Two replicas can estimate slightly different times for one entry.
-        self.matches.sort_unstable_by_key(|found| (found.stream, found.sequence, found.time));
+        // Two replicas can estimate different times for one entry. The better one stays, or the scanned time could grow.
+        let get_time_key = |found: &Match| if self.is_newest_first { !found.time } else { found.time };
+        self.matches.sort_unstable_by_key(|found| (found.stream, found.sequence, get_time_key(found)));
         self.matches.dedup_by_key(|found| (found.stream, found.sequence, found.is_undated.then_some(found.time)));
         let quota = self.limit + EXTRA_UNDATED_MATCHES;
         let mut kept = BTreeSet::new();
@@ -98,8 +104,27 @@ impl BestMatches {
         if self.is_newest_first {
             self.matches.reverse();
         }
-        let mut ranks = 0..;
-        self.matches.retain(|found| !found.is_ranked() || ranks.next() < Some(self.limit));
+        let (mut ranks, stream_quota, mut stream_ranks) = (0.., self.get_stream_quota(), BTreeMap::new());
+        self.matches.retain(|found| {
+            let is_beyond_quota = found.is_in_chain_order()
+                && stream_ranks.entry(found.stream).or_insert(0..).next() >= Some(stream_quota);
+            !found.is_ranked() || (!is_beyond_quota && ranks.next() < Some(self.limit))
+        });
+    }
+
+    fn get_stream_quota(&self) -> usize {
+        MIN_STREAM_QUOTA.max(self.limit / 2)
+    }
+
+    /// Returns each stream that has filled its quota, with the sequence of its worst match.
+    pub(crate) fn list_full_streams(&self) -> BTreeMap<StreamKey, u64> {
+        let (mut counts, mut full_streams) = (BTreeMap::new(), BTreeMap::new());
+        for found in self.matches.iter().filter(|found| found.is_in_chain_order()) {
+            if counts.entry(found.stream).or_insert(1..).next() == Some(self.get_stream_quota()) {
+                full_streams.insert(found.stream, found.sequence);
+            }
+        }
+        full_streams
     }
 
     fn group_undated_matches(&self) -> BTreeMap<StreamKey, Vec<Match>> {
@@ -117,7 +142,10 @@ impl BestMatches {
         let ranked = self.get_worst_match().map(|_| (ranked.collect(), self.narrow(all_time)));
         let undated =
             self.group_undated_matches().into_values().filter(|it| it.len() >= self.limit + EXTRA_UNDATED_MATCHES);
-        ranked.into_iter().chain(undated.map(|group| (group, all_time))).collect()
+        let list_stream_matches =
+            |stream| Vec::from_iter(self.matches.iter().copied().filter(|it| it.stream == stream));
+        let full_streams = self.list_full_streams().into_keys().map(list_stream_matches);
+        ranked.into_iter().chain(undated.chain(full_streams).map(|group| (group, all_time))).collect()
     }
 
     /// Returns the ranked match that a further one would replace, if there are `limit` of them.
@@ -258,6 +286,12 @@ impl Service {
                 progress.unreadable.into_iter().for_each(|range| scan.unreadable.insert(range));
             }
             best.add(self.find_matches(blocks, best.is_newest_first).await?);
+            let full_streams = best.list_full_streams();
+            for (_, scan) in scans.iter_mut().filter(|(_, scan)| !scan.is_forked) {
+                let Some(&worst) = full_streams.get(&scan.stream) else { continue };
+                let (first, last) = if best.is_newest_first { (worst, u64::MAX) } else { (0, worst) };
+                scan.remainder = scan.remainder.and_then(|rest| rest.intersect(&SequenceRange::new(first, last)));
+            }
         }
         Ok((best.matches, scans.into_iter().map(|(_, scan)| scan).collect()))
     }
@@ -274,11 +308,11 @@ impl Service {
             jobs.push(self.platform.run_blocking(WorkClass::Query, move || {
                 let mut matches = Vec::new();
                 for candidates in batch {
-                    let StreamFilter { stream, window, is_forked, .. } = candidates.filter;
+                    let StreamFilter { stream, is_forked, .. } = candidates.filter;
                     candidates.visit_matches(|entry, interval| {
                         let (is_undated, sequence) =
                             (is_forked && interval.earliest == i64::MIN, entry.header.sequence);
-                        let time = compute_rank(interval, window, is_newest_first || is_undated);
+                        let time = compute_rank(interval, is_newest_first || is_undated);
                         matches.push(Match { time, stream, sequence, is_forked, is_undated });
                     })?;
                 }
@@ -408,17 +442,9 @@ pub(crate) fn estimate_block_times(
     Ok(estimate_summary_times(blocks, policy)[before.len()])
 }
 
-/// Returns the best time in `window` that a match within `interval` can have. A wide estimate then only adds a candidate,
-/// which the evaluation rejects. It cannot reject the matches of an unanchored boot, which are listed at the start
-/// of their interval, so those rank at its middle.
-fn compute_rank(interval: Interval, window: Window, is_newest_first: bool) -> i64 {
-    let is_unanchored =
-        interval.earliest > i64::MIN && interval.latest.abs_diff(interval.earliest) > MAX_ANCHORED_WIDTH_NS;
-    match is_newest_first {
-        true if is_unanchored => find_midpoint(interval, window),
-        true => interval.latest.min(window.to),
-        false => interval.earliest.max(window.from),
-    }
+/// Returns the best time that a match within `interval` can have, so that a wide estimate only adds a candidate.
+fn compute_rank(interval: Interval, is_newest_first: bool) -> i64 {
+    if is_newest_first { interval.latest } else { interval.earliest }
 }
 
 /// Returns the middle of the part of `interval` that is in `window`.
@@ -540,11 +566,10 @@ mod tests {
 
     #[test]
     fn wide_estimate_drops_no_match_that_can_be_the_best() {
-        let window = Window { from: 0, to: 1000 };
         for (is_newest_first, wide) in [(true, Interval::new(i64::MIN, 600)), (false, Interval::new(400, i64::MAX))] {
             let mut best = BestMatches { matches: Vec::new(), limit: 1, is_newest_first };
             best.add([(1, wide), (2, Interval::new(500, 501))].map(|(robot, interval)| Match {
-                time: compute_rank(interval, window, is_newest_first),
+                time: compute_rank(interval, is_newest_first),
                 stream: StreamKey { robot: RobotId(robot), chain: ChainId([1; 32]), class: StreamClass::Sealed },
                 sequence: 1,
                 is_forked: false,

@@ -79,11 +79,15 @@ impl SearchFields {
         fields
     }
 
-    /// Names `robot` as possibly incomplete, unless it already has a reason.
+    /// Names `robot` as possibly incomplete, unless it already has another reason than `not_sealed`, which every
+    /// range up to the present has.
     pub(crate) fn add_robot(&mut self, robot: &str, reason: &'static str) {
         self.incomplete = true;
-        if let Err(index) = self.possibly_incomplete.binary_search_by_key(&robot, |listed| &listed.robot) {
-            self.possibly_incomplete.insert(index, UnsearchedRobot { robot: robot.into(), reason });
+        let listed = &mut self.possibly_incomplete;
+        match listed.binary_search_by_key(&robot, |it| &it.robot) {
+            Err(index) => listed.insert(index, UnsearchedRobot { robot: robot.into(), reason }),
+            Ok(index) if listed[index].reason == Reason::NotSealed.as_str() => listed[index].reason = reason,
+            Ok(_) => {}
         }
     }
 }

@@ -22,6 +22,7 @@ use crate::site::{OTHER_SITE, SITE};
 use crate::truth::{TrueEvent, Truth};
 
 const SEARCH_LIMIT: usize = 10_000;
+const SHORT_LIMITS: [usize; 2] = [2, 25];
 /// The most events between the two of a comparison.
 const MAX_EVENT_DISTANCE: usize = 300;
 
@@ -188,6 +189,9 @@ impl Investigator {
             format!("routes: the count and the search have {counts:?} events")
         })?;
         self.truth.lock().count("comparisons of routes", 1);
+        if !search.truncated {
+            self.check_limited_searches(question, &search).await?;
+        }
         // A query selects by robot where a search selects by event, and also lists events about its robots.
         if zones.is_empty() && near.is_none() && robots.is_empty() {
             let results = BTreeSet::from_iter(
@@ -208,6 +212,37 @@ impl Investigator {
                     format!("routes: a search names {unsearched:?}, the query {named:?}")
                 })?;
             }
+        }
+        Ok(())
+    }
+
+    /// A search with a limit lists the first or last events of `unlimited`, and names the same robots.
+    async fn check_limited_searches(&self, question: &Question, unlimited: &SearchResponse) -> Result<(), Failure> {
+        let client = self.client.with_single_endpoint(question.nonce);
+        for (limit, newest_first) in SHORT_LIMITS.into_iter().flat_map(|limit| [(limit, false), (limit, true)]) {
+            let selection = question.request.selection.clone();
+            let request = SearchRequest { selection, limit: Some(limit), newest_first, ..SearchRequest::default() };
+            let limited: SearchResponse = client.post_json(SEARCH_PATH, &request).await?;
+            let describe_events = |response: &SearchResponse| {
+                Vec::from_iter(response.events.iter().map(|row| (row.robot.clone(), row.sequence, row.hash.clone())))
+            };
+            let (actual, mut expected) = (describe_events(&limited), describe_events(unlimited));
+            if newest_first {
+                expected.reverse();
+            }
+            let is_truncated = expected.len() > limit;
+            expected.truncate(limit);
+            require(actual == expected && limited.truncated == is_truncated, || {
+                let difference = actual.iter().zip(&expected).enumerate().find(|(_, (left, right))| left != right);
+                format!("search: limit={limit} newest_first={newest_first} lists no prefix: {difference:?}")
+            })?;
+            let list_robots = |response: &SearchResponse| {
+                Vec::from_iter(response.possibly_incomplete.iter().map(|it| it.robot.clone()))
+            };
+            require(list_robots(&limited) == list_robots(unlimited), || {
+                format!("search: limit={limit} newest_first={newest_first} names {:?}", list_robots(&limited))
+            })?;
+            self.truth.lock().count("limited searches", 1);
         }
         Ok(())
     }

@@ -16,6 +16,7 @@ mod query;
 mod replicas;
 mod search;
 mod search_agreement;
+mod search_prefix;
 mod starvation;
 pub mod stitching;
 mod unsaved;
