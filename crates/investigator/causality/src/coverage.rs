@@ -169,8 +169,7 @@ pub fn find_missing_spans(
                 }
             }
             // Without an anchor, the intervals cannot show that the monotonic clock started after the earlier boots.
-            if boot_count > 0 {
-                let first_boot = entry.boot.saturating_sub(u32::from(boot_count) - 1);
+            if let Some(first_boot) = cbb_format::loss::find_first_boot(entry.boot, boot_count) {
                 before = before.max(entries[..index].partition_point(|it| it.boot < first_boot).checked_sub(1));
                 min_time = min_time.max(chain_start);
             }

@@ -42,6 +42,20 @@ pub(crate) fn is_later_chain_needed(
     let needs_pose = start <= robot.left_at && (!scope.zones.is_empty() || scope.circle.is_some());
     Ok(has_run
         || !robot.lost_declarations.is_empty()
-        || has_block(&|it| loss::get_max_declared_age_ns(it) > min_age_ns)?
+        || can_declare_earlier_loss(index, min_age_ns)?
         || (needs_pose && has_block(&|it| it.bounds.is_some())?))
+}
+
+/// Returns whether the chain of `index` can declare a loss that is older than `min_age_ns`, and precedes the chain.
+/// One with a boot count does not.
+fn can_declare_earlier_loss(index: &StreamIndex<'_>, min_age_ns: u64) -> Result<bool, SearchInterrupt> {
+    let mut unsearched = SequenceRange::ALL;
+    while let Some(block) = index.find_first_block(unsearched, |it| loss::get_max_declared_age_ns(it) > min_age_ns)? {
+        let is_earlier = |max_age_ns, first_boot: Option<u32>| max_age_ns > min_age_ns && first_boot.is_none();
+        if index.has_branches()? || index.can_declare_loss(block.range.sequences, is_earlier)? {
+            return Ok(true);
+        }
+        unsearched.first = block.range.sequences.last + 1;
+    }
+    Ok(false)
 }

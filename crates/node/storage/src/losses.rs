@@ -1,6 +1,9 @@
 //! Finds the later entries that declare a loss in a window.
 
-use cbb_format::{ClockReading, SequenceRange, Summary, Timestamp, loss};
+use cbb_format::system::SystemEvent;
+use cbb_format::{
+    ClockReading, DecodedSegment, Segment, SequenceRange, SequenceSet, StoredRecord, Summary, Timestamp, loss,
+};
 
 use crate::index::{Node, Order};
 use crate::{SearchInterrupt, StreamIndex};
@@ -9,6 +12,21 @@ use crate::{SearchInterrupt, StreamIndex};
 const DRIFT_DIVISOR: u64 = 1000;
 /// Added to it for the round trips of the anchors that date the declaration.
 const MARGIN_NS: u64 = 10_000_000_000;
+/// The most bytes that are read at once for the boot counts of losses.
+const MAX_READ_BYTES: usize = 4 << 20;
+
+/// Returns the bound of the age, and any first boot, of each loss that `record` declares; `None` if it cannot be decoded.
+fn list_declared_limits(record: &StoredRecord) -> Option<Vec<(u64, Option<u32>)>> {
+    let mut decoded = DecodedSegment::default();
+    decoded.decode(&Segment::parse(record.segment.clone()).ok()?).ok()?;
+    let limits = decoded.get_system_events().iter().filter_map(|(row, event)| match *event {
+        SystemEvent::Loss { max_age_ns, boot_count, .. } => {
+            Some((max_age_ns, loss::find_first_boot(decoded.get_header(*row).boot, boot_count)))
+        }
+        _ => None,
+    });
+    Some(limits.collect())
+}
 
 impl StreamIndex<'_> {
     /// Returns the sequence after which a beacon shows that a loss with an age of up to `max_age_ns` began after `to`.
@@ -24,6 +42,22 @@ impl StreamIndex<'_> {
         Ok(block.map_or(later.last, |node| node.get_sequences().last))
     }
 
+    /// Returns whether the records of `sequences` can declare a loss for whose bound of the age and first boot
+    /// `predicate` holds. No summary has that boot, so this is true of every record that is not readable locally.
+    pub fn can_declare_loss(
+        &self,
+        sequences: SequenceRange,
+        predicate: impl Fn(u64, Option<u32>) -> bool,
+    ) -> Result<bool, SearchInterrupt> {
+        let records = self.read_local_records(&SequenceSet::from_iter([sequences]), MAX_READ_BYTES)?;
+        let Some(records) = records.filter(|records| !records.is_empty()) else { return Ok(true) };
+        Ok(records.iter().filter(|record| loss::is_declared(record.get_summary())).any(|record| {
+            record.is_tombstone()
+                || list_declared_limits(record)
+                    .is_none_or(|limits| limits.into_iter().any(|(age_ns, first_boot)| predicate(age_ns, first_boot)))
+        }))
+    }
+
     /// Returns the records from sequence `first` on that can declare a loss which began by the time `to`.
     /// `end` has the clocks of an entry after that time, or of the last one.
     pub fn find_losses(
@@ -36,6 +70,8 @@ impl StreamIndex<'_> {
         if self.find_first_block(later, loss::is_declared)?.is_none() {
             return Ok(records);
         }
+        // The boots of different branches say nothing about each other.
+        let has_branches = self.has_branches()?;
         for (entry_type, max_age_ns) in loss::iter_types() {
             let has_type = |summary: &Summary| summary.types.contains(&entry_type);
             if self.find_first_block(later, has_type)?.is_none() {
@@ -50,10 +86,18 @@ impl StreamIndex<'_> {
                 has_type(summary)
                     && (is_in_boot || (summary.last.boot > end.boot && summary.range.sequences.first <= last_early))
             };
+            let reaches_end = |age_ns, first_boot: Option<u32>| {
+                age_ns == max_age_ns && first_boot.is_none_or(|first_boot| first_boot <= end.boot)
+            };
             let mut rest = later;
             while let Some(block) = self.find_first_block(rest, is_relevant)? {
                 let parts = self.split_block(&block).unwrap_or_else(|| vec![Summary::clone(&block)]);
-                records.extend(parts.iter().filter(|part| is_relevant(part)).map(|part| part.range.sequences));
+                for part in parts.iter().filter(|part| is_relevant(part)) {
+                    let sequences = part.range.sequences;
+                    if has_branches || part.first.boot <= end.boot || self.can_declare_loss(sequences, reaches_end)? {
+                        records.push(sequences);
+                    }
+                }
                 rest.first = block.range.sequences.last + 1;
             }
         }

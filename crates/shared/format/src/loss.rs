@@ -40,6 +40,11 @@ pub fn get_max_declared_age_ns(summary: &Summary) -> u64 {
     TYPES.iter().rfind(|(_, hash, _)| summary.types.contains(hash)).map_or(0, |(.., bound_ns)| *bound_ns)
 }
 
+/// Returns the first boot that a loss can reach if an entry of `boot` declares it, unless `boot_count` is 0.
+pub fn find_first_boot(boot: u32, boot_count: u16) -> Option<u32> {
+    Some(boot.saturating_sub(boot_count.checked_sub(1)?.into()))
+}
+
 /// Returns the hash of each type, and the bound in nanoseconds that it states.
 pub fn iter_types() -> impl Iterator<Item = (NameHash, u64)> {
     TYPES.iter().map(|&(_, hash, bound_ns)| (hash, bound_ns))

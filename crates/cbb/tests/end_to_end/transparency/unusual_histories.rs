@@ -6,6 +6,7 @@ use jiff::SignedDuration;
 
 use super::*;
 use crate::ingest::raw_robot::RawRobot;
+use crate::investigation::{close_window, list_reasons};
 
 const OPEN_SELECTION: &str = "--site plant --from 2020-01-01T00:00:00Z --to 2200-01-01T00:00:00Z";
 
@@ -130,6 +131,57 @@ async fn window_before_a_backdated_enrolment_is_exported_during_a_witness_outage
 
     witness.kill().await.unwrap();
     assert_eq!(list_field(&export_once(&cluster, &selection).await["incomplete"], "robot"), ["cart", "late"]);
+}
+
+/// Runs the agent of `cart` with a relay's input.
+async fn run_relay(cluster: &TestCluster) {
+    let mut agent = RunningAgent::start(cluster, "cart", "");
+    agent.send_request(json!({"command": "open_input", "name": "/odom"})).await;
+    agent.save_event(json!({"type": "odometry", "zone": "dock"})).await;
+    agent.send_request(json!({"command": "close_input"})).await;
+    agent.finish().await;
+}
+
+/// Makes the next run of `cart` take this machine for another one, whose uptime includes the whole test.
+fn replace_stored_clock_id(cluster: &TestCluster) {
+    let clock_id = cbb_platform::Clock::read_monotonic_clock_id(&cbb_platform::SystemClock).unwrap();
+    for path in ["cart/inputs.json", "cart/clock.toml"].map(|name| cluster.get_path(name)) {
+        let text = std::fs::read_to_string(&path).unwrap();
+        assert!(text.contains(&clock_id), "{text}");
+        std::fs::write(path, text.replace(&clock_id, "another machine")).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn earlier_window_is_exported_in_a_witness_outage_after_a_relay_starts_on_a_long_uptime() {
+    for is_enrolled_again in [false, true] {
+        let cluster = TestCluster::start().await;
+        let mut witness = start_witness(&cluster, "insurer").await;
+        enroll_robot(&cluster, "cart").await;
+        run_relay(&cluster).await;
+        let selection = close_window(&cluster, Timestamp::now(), &["cart"]).await;
+        let selections = ["", "--zone dock"].map(|area| format!("{selection} {area}"));
+        let mut agent = RunningAgent::start(&cluster, "cart", "");
+        save_events_for(&mut agent, "tick", SignedDuration::from_secs(3)).await;
+        agent.finish().await;
+        let whole_chain = select_since(Timestamp::now());
+        export_until(&cluster, &whole_chain, "before.cbb", "witnessed_before").await;
+        witness.kill().await.unwrap();
+
+        if is_enrolled_again {
+            std::fs::remove_dir_all(cluster.get_path("cart")).unwrap();
+            cluster.run("robot enroll cart --site plant --robot-dir cart --replace").await.assert_success();
+            run_relay(&cluster).await;
+        }
+        let downtime = Timestamp::now();
+        replace_stored_clock_id(&cluster);
+        run_relay(&cluster).await;
+        for selection in &selections {
+            assert_eq!(export_once(&cluster, selection).await["covered"], json!(["cart"]), "{selection}");
+        }
+        let answer = run_query(&cluster, &format!("--site plant --from {downtime} --to {downtime}")).await;
+        assert_eq!(list_reasons(&answer), ["cart overflow"], "is_enrolled_again={is_enrolled_again}");
+    }
 }
 
 #[tokio::test]
