@@ -133,6 +133,7 @@ impl<'a> Locator<'a> {
     ///
     /// The recorder searches for a chain's last pose, whichever machine it is of. So unloaded entries before
     /// that pose can have replaced every earlier one. So can the events that a later overflow, crash or hole lost.
+    /// A new chain counts as a hole: its predecessor's end is unknown, and the recorder does not search it for losses.
     pub fn list_last_poses(&self) -> Vec<LastPose> {
         let mut latest: BTreeMap<Option<&str>, (Interval, ChainId, u64, Pose)> = BTreeMap::new();
         let (mut last_hole_end, mut newest_times) = (None, BTreeMap::new());
@@ -161,6 +162,9 @@ impl<'a> Locator<'a> {
             let stated_end =
                 self.robot.iter_stated_discontinuities(branch.chain).filter_map(|it| it.last_sequence).max();
             poses.retain(|_, (_, _, sequence, _)| Some(*sequence) >= stated_end);
+            if self.robot.has_successor_before(branch, window) {
+                continue;
+            }
             for (vehicle, found) in poses {
                 let known = latest.entry(vehicle).or_insert(found);
                 *known = if known.0 <= found.0 { found } else { *known };

@@ -93,6 +93,14 @@ impl DecodedRobot {
         !(branch.has_ended_before(window) && self.is_replaced(branch.chain, window))
     }
 
+    /// Returns whether `branch` ended before `window`, and a later chain was registered or has an entry before it.
+    pub(crate) fn has_successor_before(&self, branch: &Branch, window: Window) -> bool {
+        let mut later_chains = self.ordered_chains.iter().skip_while(|it| it.id != branch.chain).skip(1);
+        let has_earlier_entry =
+            |chain: &ChainRecord| self.list_sealed_branches(chain.id).any(|it| it.count_entries_before(window) > 0);
+        !self.can_be_current(branch, window) || (branch.has_ended_before(window) && later_chains.any(has_earlier_entry))
+    }
+
     /// Returns whether `branch` is a salvaged tail, after which the robot sealed other entries before `window`.
     pub(crate) fn is_superseded_tail(&self, branch: &Branch, window: Window) -> bool {
         let get_last_position = |branch: &Branch| {

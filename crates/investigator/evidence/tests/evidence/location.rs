@@ -144,7 +144,7 @@ fn answer_has_the_last_pose_of_each_selected_robot_and_vehicle() {
     let selection = Selection { robots: to_strings(&["bridge", "left-earlier", "new-chain"]), ..select_dock() };
     let answer = evaluate_all(&record_locations(), selection);
     let poses = answer.get_summary().last_poses.iter().map(|it| (&*it.robot, it.vehicle.as_deref(), it.pose.x_mm));
-    let expected = [("bridge", Some("acme/1"), 2000), ("bridge", Some("acme/2"), 50_000), ("new-chain", None, 2000)];
+    let expected = [("bridge", Some("acme/1"), 2000), ("bridge", Some("acme/2"), 50_000)];
     assert_eq!(Vec::from_iter(poses), expected);
 }
 
@@ -167,6 +167,22 @@ fn last_pose_of_an_earlier_chain_does_not_replace_a_lost_one() {
         robot.add_chain(successor, at(2100));
         let answer = evaluate_all(&[robot], select(10_000, 14_000));
         assert_eq!(Vec::from_iter(answer.get_summary().last_poses.iter().map(|it| it.pose.x_mm)), expected);
+    }
+}
+
+#[test]
+fn new_chain_before_the_window_ends_the_last_pose() {
+    for (start, registered_at, expected) in [(2000, 2100, &[][..]), (2000, 25_000, &[]), (20_000, 20_100, &[1000])] {
+        let mut robot = Robot::start("cart");
+        robot.anchor(at(100));
+        record_reports(&mut robot, &[(1000, None, Some(1))], &[]);
+        robot.shut_down(at(1500));
+        let mut successor = robot.restart_chain(at(start));
+        successor.anchor(at(30_000));
+        robot.add_chain(successor, at(registered_at));
+        let answer = evaluate_all(&[robot], select(10_000, 14_000));
+        let actual = Vec::from_iter(answer.get_summary().last_poses.iter().map(|it| it.pose.x_mm));
+        assert_eq!(actual, expected, "start={start} registered_at={registered_at}");
     }
 }
 
