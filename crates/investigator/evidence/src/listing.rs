@@ -179,7 +179,7 @@ impl<'a> Builder<'a> {
 
     fn list_retained(&mut self) {
         for (robot_index, robot) in self.robots.iter().enumerate() {
-            for position in robot.list_retained_context(self.header) {
+            for position in robot.list_retained_context(self.header, self.header.selection.window()) {
                 let track = self.table.get_track(robot_index, position.branch);
                 self.add_context(EventId { track, index: position.index as u32 });
             }

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_causality::EntryKind;
+use cbb_causality::{EntryKind, Window};
 use cbb_format::system::{CONFIRMATION_PREFIX, is_system_type};
 use cbb_format::{ChainId, ChannelSchema, FindingKind, OriginalTimes};
 
 use crate::chain::Position;
+use crate::entry_table::LoadedEntry;
 use crate::{BundleVersion, DecodedRobot, EvidenceHeader, FindingRecord};
 
 /// The most types that one finding names.
@@ -42,10 +43,9 @@ impl DecodedRobot {
         self.findings.iter().filter(move |it| (it.kind, it.chain) == (FindingKind::RetainedUnconfirmed, Some(chain)))
     }
 
-    /// Returns the retained entries that overlap the window, and the last one before it of each type and source, if the
+    /// Returns the retained entries that overlap `window`, and the last one before it of each type and source, if the
     /// robot is selected. Each current branch has its own; one of another branch counts only if none replaces it.
-    pub(crate) fn list_retained_context(&self, header: &EvidenceHeader) -> Vec<Position> {
-        let window = header.selection.window();
+    pub(crate) fn list_retained_context(&self, header: &EvidenceHeader, window: Window) -> Vec<Position> {
         let (mut positions, mut current_keys, mut earlier) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
         for (branch_index, branch) in self.branches.iter().enumerate().filter(|_| self.is_selected()) {
             let is_current = header.version < BundleVersion::V3 || self.can_be_current(branch, window);
@@ -79,65 +79,82 @@ impl DecodedRobot {
         positions
     }
 
-    /// Returns a finding for each chain with retained context that lost events, a hole or a new chain separates from the window.
-    ///
-    /// Loaded entries do not show a hole outside the window, so the recorder states the last one as a finding of this kind.
+    /// Returns a finding for each chain with retained context that lost events, a hole or a new chain separates from a part
+    /// of the window that the robot spent in the site. No missing span names what a robot lost at another site.
     pub(crate) fn list_unconfirmed_retained(&self, header: &EvidenceHeader) -> Vec<FindingRecord> {
-        let (window, kind) = (header.selection.window(), FindingKind::RetainedUnconfirmed);
-        let mut positions = self.list_retained_context(header);
-        positions.sort_by_key(|position| (position.branch, position.index));
-        let describe_branch = |positions: &[Position]| {
-            let branch = &self.branches[positions[0].branch];
-            let entries = &branch.entries[..branch.count_entries_before(window)];
-            let loss = entries.iter().rfind(|entry| entry.kind.follows_lost_events());
-            let holes = self.iter_stated_discontinuities(branch.chain);
-            let (end, cause) = [
-                loss.map(|entry| match entry.kind {
-                    EntryKind::Recovery => (entry.sequence, "the robot restarted without a shutdown"),
-                    _ => (entry.sequence, "the robot dropped events"),
-                }),
-                holes.clone().filter_map(|it| it.last_sequence).max().map(|sequence| (sequence, "entries are missing")),
-                (!self.can_be_current(branch, window)).then_some((u64::MAX, "the robot started another chain")),
-            ]
-            .into_iter()
-            .max()??;
-            let get_entry = |position: &Position| self.get_entry(branch.locations[position.index]);
-            let confirmations: BTreeMap<_, _> = (positions.iter().filter(|position| position.index < entries.len()))
-                .map(get_entry)
-                .filter_map(|it| {
-                    Some(((it.event_type().strip_prefix(CONFIRMATION_PREFIX)?, it.source()), it.header().sequence))
-                })
-                .collect();
-            let recovery = entries.iter().rfind(|entry| entry.kind == EntryKind::Recovery).map(|entry| entry.sequence);
-            let stated_recoveries = holes.clone().filter(|it| it.sequence.is_none()).filter_map(|it| it.last_sequence);
-            let recovery_sequence = stated_recoveries.chain(recovery).max().unwrap_or(0);
-            // After a hole, a confirmation can refer to a missing entry.
-            let hole_start = holes.filter_map(|it| it.sequence).max().unwrap_or(0);
-            let entries = Vec::from_iter(positions.iter().map(get_entry).filter(|entry| {
-                let (sequence, event_type) = (entry.header().sequence, entry.event_type());
-                // A robot replaces a refused schema with an empty one, so an overflow leaves none unconfirmed.
-                let is_schema = event_type.starts_with(ChannelSchema::TYPE_PREFIX);
-                let end = if is_schema { recovery_sequence } else { end };
-                let is_confirmed =
-                    sequence > hole_start && confirmations.get(&(event_type, entry.source())) > Some(&end);
-                sequence < end && (is_schema || !is_system_type(event_type)) && !is_confirmed
-            }));
-            let types = BTreeSet::from_iter(entries.iter().map(|entry| entry.event_type()));
+        let mut unconfirmed = BTreeMap::new();
+        for window in self.list_event_windows(header, header.selection.window()) {
+            let mut positions = self.list_retained_context(header, window);
+            positions.sort_by_key(|position| (position.branch, position.index));
+            for positions in positions.chunk_by(|left, right| left.branch == right.branch) {
+                if let Some((cause, entries)) = self.find_unconfirmed_entries(positions, window) {
+                    let (_, types) = unconfirmed.entry(positions[0].branch).or_insert((cause, BTreeMap::new()));
+                    types.extend(entries.iter().map(|entry| (entry.header().sequence, entry.event_type())));
+                }
+            }
+        }
+        let describe_branch = |(branch, (cause, entries)): (usize, (&str, BTreeMap<u64, &str>))| {
+            let types = BTreeSet::from_iter(entries.values().copied());
             let names = Vec::from_iter(types.iter().copied().take(MAX_NAMED_TYPES)).join(", ");
             let suffix = if types.len() > MAX_NAMED_TYPES { " and further types" } else { "" };
-            Some(FindingRecord {
+            FindingRecord {
                 id: None,
-                kind,
+                kind: FindingKind::RetainedUnconfirmed,
                 robot: self.record.name.clone(),
-                chain: Some(branch.chain),
-                sequence: Some(entries.first()?.header().sequence),
-                last_sequence: Some(entries.last()?.header().sequence),
+                chain: Some(self.branches[branch].chain),
+                sequence: entries.keys().next().copied(),
+                last_sequence: entries.keys().next_back().copied(),
                 other_robot: None,
                 blames_robot: false,
                 detail: format!("the value in force is unknown for {names}{suffix}: {cause} after the listed entry"),
                 reported_at: None,
-            })
+            }
         };
-        positions.chunk_by(|left, right| left.branch == right.branch).filter_map(describe_branch).collect()
+        unconfirmed.into_iter().map(describe_branch).collect()
+    }
+
+    /// Returns those of the ascending `positions` of one branch that can have been replaced before `window`, with the cause.
+    ///
+    /// Loaded entries do not show a hole outside the window, so the recorder states the last one as a finding.
+    fn find_unconfirmed_entries(
+        &self,
+        positions: &[Position],
+        window: Window,
+    ) -> Option<(&'static str, Vec<LoadedEntry<'_>>)> {
+        let branch = &self.branches[positions[0].branch];
+        let entries = &branch.entries[..branch.count_entries_before(window)];
+        let loss = entries.iter().rfind(|entry| entry.kind.follows_lost_events());
+        let holes = self.iter_stated_discontinuities(branch.chain);
+        let (end, cause) = [
+            loss.map(|entry| match entry.kind {
+                EntryKind::Recovery => (entry.sequence, "the robot restarted without a shutdown"),
+                _ => (entry.sequence, "the robot dropped events"),
+            }),
+            holes.clone().filter_map(|it| it.last_sequence).max().map(|sequence| (sequence, "entries are missing")),
+            (!self.can_be_current(branch, window)).then_some((u64::MAX, "the robot started another chain")),
+        ]
+        .into_iter()
+        .max()??;
+        let get_entry = |position: &Position| self.get_entry(branch.locations[position.index]);
+        let confirmations: BTreeMap<_, _> = (positions.iter().filter(|position| position.index < entries.len()))
+            .map(get_entry)
+            .filter_map(|it| {
+                Some(((it.event_type().strip_prefix(CONFIRMATION_PREFIX)?, it.source()), it.header().sequence))
+            })
+            .collect();
+        let recovery = entries.iter().rfind(|entry| entry.kind == EntryKind::Recovery).map(|entry| entry.sequence);
+        let stated_recoveries = holes.clone().filter(|it| it.sequence.is_none()).filter_map(|it| it.last_sequence);
+        let recovery_sequence = stated_recoveries.chain(recovery).max().unwrap_or(0);
+        // After a hole, a confirmation can refer to a missing entry.
+        let hole_start = holes.filter_map(|it| it.sequence).max().unwrap_or(0);
+        let entries = Vec::from_iter(positions.iter().map(get_entry).filter(|entry| {
+            let (sequence, event_type) = (entry.header().sequence, entry.event_type());
+            // A robot replaces a refused schema with an empty one, so an overflow leaves none unconfirmed.
+            let is_schema = event_type.starts_with(ChannelSchema::TYPE_PREFIX);
+            let end = if is_schema { recovery_sequence } else { end };
+            let is_confirmed = sequence > hole_start && confirmations.get(&(event_type, entry.source())) > Some(&end);
+            sequence < end && (is_schema || !is_system_type(event_type)) && !is_confirmed
+        }));
+        (!entries.is_empty()).then_some((cause, entries))
     }
 }
