@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cbb_control_state::{Robot, Site};
 use cbb_evidence::{
     Answer, Assembler, CitedEntry, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader,
-    EvidenceSegment, FindingRecord, RobotEvidence, SegmentBatch, Selection, decode_robot,
+    EvidenceSegment, FindingRecord, Interval, RobotEvidence, SegmentBatch, Selection, decode_robot,
 };
 use cbb_format::{ChainId, CitationDigest, Finding, NameHash, RobotId, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
@@ -417,7 +417,8 @@ impl<'a> Loader<'a> {
     /// Removes what the window's records hold of other sites than the caller's.
     pub(crate) async fn trim_to_scope(&mut self) -> Result<(), QueryError> {
         let sites = self.session.sites.clone();
-        let ids = self.robots.iter().filter(|(_, robot)| sites.excludes_any_entry(robot)).map(|(id, _)| *id).collect();
+        let has_other_site = |robot: &DecodedRobot| !sites.covers(robot.get_record(), Interval::UNBOUNDED);
+        let ids = self.robots.iter().filter(|(_, robot)| has_other_site(robot)).map(|(id, _)| *id).collect();
         self.update_robots(ids, move |robot, header| robot.trim_to_scope(header, &sites)).await
     }
 

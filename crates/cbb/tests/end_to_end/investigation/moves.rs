@@ -59,6 +59,104 @@ async fn scoped_bundle_lacks_a_chain_that_was_enrolled_at_the_next_site() {
     }
 }
 
+/// Starts a cluster in which `cart` has parked in `plant` and then moved to `yard`. Returns a window before the move.
+async fn start_with_departed_cart() -> (TestCluster, String) {
+    let cluster = start_two_sites("plant").await;
+    record_event(&cluster, "cart", create_pose_event("park", 0)).await;
+    let window = close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    separate_intervals().await;
+    // A chain on a wiped spool starts after an entry of this run at the earliest.
+    record_with(&cluster, "cart", "", &[]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    move_cart(&cluster, "yard").await;
+    (cluster, window)
+}
+
+/// Asserts that no scoped bundle of `window` has a `yard_collision`, and that each has the administrator's verdicts.
+async fn assert_next_site_is_absent(cluster: &TestCluster, window: &str) {
+    for area in ["", "--near 0,0,2", "--near 50,0,2"] {
+        let selection = format!("{window} {area}");
+        let types = export_scoped_types(cluster, &selection).await;
+        assert!(types.contains("park") && !types.contains("yard_collision"), "area={area:?}: {types:?}");
+        let (expected, actual) = (run_query(cluster, &selection).await, run_query(cluster, OFFLINE).await);
+        assert_eq!(actual["covered"], json!(["cart"]));
+        for field in ["covered", "incomplete", "selected", "elsewhere", "unlocated", "last_poses"] {
+            assert_eq!(actual[field], expected[field], "area={area:?} field={field}");
+        }
+    }
+}
+
+/// Salvages the spool of `cart` after an offline run that ends in an unsealed `yard_collision`.
+async fn salvage_collision(cluster: &TestCluster) {
+    let path = cluster.get_path("cart/robot.toml");
+    let mut settings: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+    for option in ["seal_interval_ms", "heartbeat_interval_ms"] {
+        settings["options"][option] = 3_600_000.into();
+    }
+    std::fs::write(path, settings.to_string()).unwrap();
+    let mut agent = RunningAgent::start(cluster, "cart", "--offline");
+    agent.send_request(json!({"type": "yard_collision"})).await;
+    agent.send_request(json!({"command": "flush"})).await;
+    let receipt = agent.send_request(json!({"type": "yard_collision"})).await;
+    wait_until("the tail is written", async || {
+        let spool = cbb_client::SalvagedSpool::open(&cbb_platform::Platform::system(), &cluster.get_path("cart"));
+        (spool.ok()?.get_unsealed_tail()?.sequences.last == receipt["sequence"]).then_some(())
+    })
+    .await;
+    agent.kill().await;
+    assert!(cluster.run("robot salvage cart").await.assert_success().stdout.contains("1 unsealed"));
+}
+
+#[tokio::test]
+async fn scoped_bundle_lacks_a_tail_that_was_salvaged_at_the_next_site() {
+    let (cluster, window) = start_with_departed_cart().await;
+    salvage_collision(&cluster).await;
+    assert_next_site_is_absent(&cluster, &window).await;
+}
+
+#[tokio::test]
+async fn scoped_bundle_lacks_a_chain_that_was_enrolled_and_salvaged_at_the_next_site() {
+    let (cluster, window) = start_with_departed_cart().await;
+    replace_cart(&cluster, "yard").await;
+    salvage_collision(&cluster).await;
+    assert_next_site_is_absent(&cluster, &window).await;
+}
+
+#[tokio::test]
+async fn scoped_bundle_lacks_a_chain_that_was_wiped_and_salvaged_at_the_next_site() {
+    let (cluster, window) = start_with_departed_cart().await;
+    std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+    salvage_collision(&cluster).await;
+    assert_next_site_is_absent(&cluster, &window).await;
+}
+
+#[tokio::test]
+async fn scoped_bundle_lacks_the_chains_of_spools_that_were_wiped_at_the_next_site() {
+    let (cluster, window) = start_with_departed_cart().await;
+    for options in ["", "--offline"] {
+        std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+        record_with(&cluster, "cart", options, &[create_pose_event("yard_collision", 50)]).await;
+        record_with(&cluster, "cart", "", &[]).await;
+        assert_next_site_is_absent(&cluster, &window).await;
+    }
+}
+
+#[tokio::test]
+async fn scoped_bundle_keeps_a_chain_of_the_next_site_that_declares_a_loss_in_its_window() {
+    let start = Timestamp::now();
+    let (cluster, window) = start_with_departed_cart().await;
+    std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "start"})).await;
+    let age_ms = Timestamp::now().duration_since(start).as_millis() as u64 + 10_000;
+    agent.send_request(json!({"command": "report_dropped_events", "event_count": 1, "age_ms": age_ms})).await;
+    agent.finish().await;
+    export_scoped_types(&cluster, &window).await;
+    for source in [&window, &format!("{window} --config plant.toml"), OFFLINE] {
+        assert_eq!(list_reasons(&run_query(&cluster, source).await), ["cart overflow"], "{source}");
+    }
+}
+
 #[tokio::test]
 async fn later_chain_is_read_only_for_its_first_pose_or_a_declared_loss() {
     let cluster = start_two_sites("plant").await;
@@ -114,6 +212,33 @@ async fn retained_value_is_unconfirmed_after_a_crash_at_the_previous_site() {
         let answer = run_query(&cluster, source).await;
         assert_eq!(list_field(&answer["findings"], "kind"), ["retained_unconfirmed"], "{source}");
     }
+}
+
+#[tokio::test]
+async fn retained_value_is_unconfirmed_after_a_crash_in_the_window_at_the_previous_site() {
+    let check = async |is_restated: bool| {
+        let cluster = start_two_sites("yard").await;
+        let limit = json!({"type": "speed_limit", "retained": true});
+        let mut agent = RunningAgent::start(&cluster, "cart", "");
+        agent.save_event(limit.clone()).await;
+        separate_intervals().await;
+        let start = Timestamp::now();
+        agent.kill().await;
+        record_event(&cluster, "cart", if is_restated { limit } else { json!({"type": "leave"}) }).await;
+        move_cart(&cluster, "plant").await;
+        record_event(&cluster, "cart", json!({"type": "arrive"})).await;
+        let window = close_window(&cluster, start, &["cart"]).await;
+        let expected: &[&str] = if is_restated { &[] } else { &["retained_unconfirmed"] };
+        for selection in [window.clone(), format!("{window} --config plant.toml")] {
+            cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+            for source in [&selection, OFFLINE] {
+                let answer = run_query(&cluster, source).await;
+                assert_eq!(answer["covered"], json!(["cart"]));
+                assert_eq!(list_field(&answer["findings"], "kind"), expected, "{selection}: {source}");
+            }
+        }
+    };
+    tokio::join!(check(false), check(true));
 }
 
 #[tokio::test]

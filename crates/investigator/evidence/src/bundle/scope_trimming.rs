@@ -1,7 +1,9 @@
 //! Removes the entries of other sites that were read only because they share a record or a run with needed ones.
 
-use cbb_causality::{EntryKind, Window};
-use cbb_format::{FormatError, SequenceRange, system};
+use std::cmp::Reverse;
+
+use cbb_causality::{EntryKind, EntryTime, Window};
+use cbb_format::{ChainId, FormatError, SequenceRange, StreamClass, system};
 
 use super::rebatch::slice_segment;
 use crate::chain::{Branch, find_entry};
@@ -12,7 +14,11 @@ impl DecodedRobot {
     /// Removes the entries outside `scope` at the start of each segment, unless the answer needs them. A bundle has the
     /// header of every entry of a segment, and a segment of backlog can reach minutes before a move.
     pub fn trim_to_scope(&mut self, header: &EvidenceHeader, scope: &SiteScope) -> Result<(), EvidenceError> {
-        if self.coverage.is_none() || self.presence.is_some() || !scope.excludes_any_entry(self) {
+        if self.coverage.is_none() || self.presence.is_some() {
+            return Ok(());
+        }
+        self.remove_later_streams(header, scope)?;
+        if !scope.excludes_any_entry(self) {
             return Ok(());
         }
         for is_fallback in [false, true] {
@@ -25,6 +31,59 @@ impl DecodedRobot {
             }
         }
         Ok(())
+    }
+
+    /// Removes each chain, salvaged tail and revoked stream that began after the window and can be of another site, unless
+    /// the answer depends on it. An index cannot date such a stream, so its start is read for every earlier window.
+    fn remove_later_streams(&mut self, header: &EvidenceHeader, scope: &SiteScope) -> Result<(), EvidenceError> {
+        // A chain is dated by its predecessor, so it is removed before that.
+        let mut chains = Vec::from_iter(self.record.chains.iter().map(|chain| chain.id));
+        chains.sort_by_key(|chain| Reverse(self.ordered_chains.iter().position(|it| it.id == *chain)));
+        for chain in chains {
+            for class in [None, Some(StreamClass::Unsealed), Some(StreamClass::AfterRevocation)] {
+                let is_removed = |stream: (ChainId, StreamClass)| stream == (chain, class.unwrap_or(stream.1));
+                let mut branches = self.branches.iter().filter(|it| is_removed((it.chain, it.class))).peekable();
+                if branches.peek().is_none() || !branches.all(|branch| self.is_later_branch(header, scope, branch)) {
+                    continue;
+                }
+                let is_kept = |loaded: &&LoadedSegment| {
+                    let class = if loaded.get_sealed_count() == 0 { StreamClass::Unsealed } else { loaded.class };
+                    !is_removed((loaded.segment.chain, class))
+                };
+                let mut trimmed = self.clone();
+                trimmed.segments = self.segments.iter().filter(is_kept).cloned().collect();
+                trimmed.relink(header)?;
+                if trimmed.has_spans_and_times_of(self) {
+                    *self = trimmed;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether all events of `branch` are after the window, and the first can be outside `scope`.
+    /// A narrower selection of the bundle can need the line to any pose in the scope.
+    fn is_later_branch(&self, header: &EvidenceHeader, scope: &SiteScope, branch: &Branch) -> bool {
+        let window = self.get_scoped_window(header, scope);
+        // Boot 0 only creates the chain, and can lack a lower bound.
+        let is_run = |index: &usize| {
+            branch.entries[*index].boot > 0
+                || !system::is_system_type(self.get_entry(branch.locations[*index]).event_type())
+        };
+        let Some(first) = (0..branch.entries.len()).find(is_run) else { return false };
+        (first..branch.entries.len()).all(|index| {
+            let time = branch.get_event_time(index).interval;
+            let is_needed_pose = header.selection.has_area()
+                && self.get_entry(branch.locations[index]).header().pose.is_some()
+                && scope.overlaps(&self.record, time);
+            time.is_after(window) && !is_needed_pose && (index > first || !scope.covers(&self.record, time))
+        })
+    }
+
+    /// Returns the window, up to the robot's last departure from `scope` in it.
+    fn get_scoped_window(&self, header: &EvidenceHeader, scope: &SiteScope) -> Window {
+        let parts = scope.list_windows(&self.record, header.selection.window()).into_iter();
+        parts.reduce(|first, last| Window { to: last.to, ..first }).unwrap_or(header.selection.window())
     }
 
     /// Returns a copy whose segments start at their first entry that `is_needed`, by branch and index.
@@ -54,8 +113,7 @@ impl DecodedRobot {
         is_fallback: bool,
     ) -> Vec<bool> {
         let (window, times) = (header.selection.window(), &branch.timeline.times);
-        let parts = scope.list_windows(&self.record, window).into_iter();
-        let scoped_window = parts.reduce(|first, last| Window { to: last.to, ..first }).unwrap_or(window);
+        let scoped_window = self.get_scoped_window(header, scope);
         let mut awaits_anchor = false;
         let mark_entry = |index: usize| {
             let (entry, time) = (self.get_entry(branch.locations[index]), times[index].interval);
@@ -100,14 +158,26 @@ impl DecodedRobot {
             let coverage = robot.coverage.as_ref()?;
             Some((Vec::from_iter(coverage.missing.iter().map(|span| span.reason)), coverage.location.presence))
         };
-        let has_same_bases = |branch: &Branch| {
+        get_verdicts(self) == get_verdicts(original)
+            && self.has_times_of(original, |left, right| left.basis == right.basis)
+    }
+
+    /// Returns whether the missing spans, the location and the interval of each entry are those of `original`.
+    fn has_spans_and_times_of(&self, original: &Self) -> bool {
+        let [verdicts, original_verdicts] =
+            [self, original].map(|robot| robot.coverage.as_ref().map(|it| (&it.missing, &it.location)));
+        verdicts == original_verdicts && self.has_times_of(original, |left, right| left.interval == right.interval)
+    }
+
+    /// Returns whether `original` has each entry, with a time that `is_equal` to its time here.
+    fn has_times_of(&self, original: &Self, is_equal: fn(&EntryTime, &EntryTime) -> bool) -> bool {
+        self.branches.iter().all(|branch| {
             branch.entries.iter().zip(&branch.timeline.times).enumerate().all(|(index, (entry, time))| {
                 let hash = branch.get_hash(index, &self.segments);
                 find_entry(&original.branches, &original.segments, branch.chain, entry.sequence, hash)
-                    .is_some_and(|it| original.branches[it.branch].timeline.times[it.index].basis == time.basis)
+                    .is_some_and(|it| is_equal(&original.branches[it.branch].timeline.times[it.index], time))
             })
-        };
-        get_verdicts(self) == get_verdicts(original) && self.branches.iter().all(has_same_bases)
+        })
     }
 }
 
