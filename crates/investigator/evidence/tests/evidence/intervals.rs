@@ -149,6 +149,23 @@ fn delayed_event_is_not_later_than_one_within_its_delay() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the robot is elsewhere")]
+fn known_issue_delayed_event_in_a_zone_selects_its_robot() {
+    let mut robot = Robot::start("tug");
+    robot.anchor(at(8000));
+    robot.record(at(9000), Input::in_zone("drive", "aisle"));
+    let delay = EntryDelay::from_nanoseconds(400_000_000);
+    robot.record(at(14_200), Input { delay, ..Input::in_zone("enter", "dock") });
+    robot.anchor(at(15_000));
+    let robots = [robot];
+    assert_eq!(evaluate_all(&robots, select(10_000, 14_000)).get_event(0).zone(), Some("dock"));
+    let select_dock = |to| cbb_evidence::Selection { zones: vec!["dock".into()], ..select(10_000, to) };
+    assert_eq!(evaluate_all(&robots, select_dock(14_500)).get_summary().selected, ["tug"]);
+    assert_eq!(evaluate_all(&robots, select_dock(13_500)).get_summary().elsewhere, ["tug"]);
+    assert!(evaluate_all(&robots, select_dock(14_000)).get_summary().elsewhere.is_empty(), "the robot is elsewhere");
+}
+
 /// Returns a robot that shuts down at second 13, and declares 20 s as lost in a boot without an anchor.
 pub fn record_unanchored_loss(boot_count: u16) -> Robot {
     let mut robot = Robot::start(&format!("limit-{boot_count}"));
