@@ -10,7 +10,7 @@ use std::time::Duration;
 use cbb_control_state::{ControlState, QUORUM_SIZE, Shard, is_single_node_set};
 use cbb_format::{NodeId, RobotId, StoredRecord};
 use cbb_protocol::{Rpc, TrafficClass};
-use cbb_storage::{Priority, StoreError};
+use cbb_storage::{InsertOutcome, Priority, StoreError};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,8 @@ pub(crate) enum Placement {
     Durable,
     /// The node is not a replica, or it knows a later epoch than the coordinator.
     Fenced,
+    /// The record ends inside archived entries, and the archive is unavailable for the comparison.
+    NeedsArchive,
 }
 
 pub(crate) fn start(context: &Arc<Context>) {
@@ -153,12 +155,18 @@ impl Context {
             is_accepted
         });
         let insertion = self.submit_records(records, priority);
-        async move { insertion.await.map(|()| placements) }
+        async move {
+            let accepted = placements.iter_mut().filter(|placement| **placement == Placement::Durable);
+            for (placement, _) in accepted.zip(insertion.await?).filter(|(_, result)| result.is_err()) {
+                *placement = Placement::NeedsArchive;
+            }
+            Ok(placements)
+        }
     }
 
     /// Stores records that were fetched from a peer. They count towards no quorum, so no epoch applies.
     pub async fn insert_copies(self: &Arc<Self>, records: Vec<StoredRecord>) -> Result<(), StoreError> {
-        self.submit_records(records, Priority::Bulk).await
+        self.submit_records(records, Priority::Bulk).await?.into_iter().try_for_each(|result| result.map(drop))
     }
 
     /// Submits `records` to the store now. The future acts on their forks and key entries once they are durable.
@@ -166,13 +174,16 @@ impl Context {
         self: &Arc<Self>,
         records: Vec<StoredRecord>,
         priority: Priority,
-    ) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
+    ) -> impl Future<Output = Result<Vec<Result<InsertOutcome, StoreError>>, StoreError>> + Send + use<> {
         let (context, rotating_robots) = (self.clone(), list_rotating_robots(&records));
-        let insertion = self.store.insert(records, priority);
+        let insertion = self.store.insert_separately(records, priority);
         async move {
-            context.report_forks(&insertion.await?).await;
+            let results = insertion.await?;
+            for outcome in results.iter().flatten() {
+                context.report_forks(std::slice::from_ref(outcome)).await;
+            }
             context.ingest.unchecked_robots.add_robots(rotating_robots);
-            Ok(())
+            Ok(results)
         }
     }
 

@@ -36,6 +36,8 @@ pub enum WriteError {
     NoQuorum(String),
     #[error("{}", cbb_control_state::StateArchive::ROLLBACK_MESSAGE)]
     RolledBack,
+    #[error("the archive cannot confirm that the segment is a duplicate")]
+    NeedsArchive,
 }
 
 /// Stores the attached records. `IS_LIVE` selects the connection and the store's priority.
@@ -125,6 +127,13 @@ struct Target {
     confirmation: Option<Confirmation>,
 }
 
+impl Target {
+    fn find_placement(&self, record_index: usize) -> Option<Placement> {
+        let position = self.record_indexes.binary_search(&record_index).ok()?;
+        self.confirmation.as_ref()?.placements.get(position).copied()
+    }
+}
+
 /// A write that has been sent to all replicas.
 pub(crate) struct PendingWrite {
     context: Arc<Context>,
@@ -163,6 +172,10 @@ impl PendingWrite {
             }
         }
         for index in (0..is_waiting.len()).filter(|index| is_waiting[*index]) {
+            if self.targets.iter().any(|target| target.find_placement(index) == Some(Placement::NeedsArchive)) {
+                on_outcome(index, Err(WriteError::NeedsArchive));
+                continue;
+            }
             let cause =
                 if causes.is_empty() { "its replicas changed or restarted".to_owned() } else { causes.join("; ") };
             on_outcome(index, Err(WriteError::NoQuorum(cause)));

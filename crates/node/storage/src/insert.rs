@@ -84,12 +84,12 @@ fn admit_insert(Tables { disk, queues, .. }: &Tables, priority: Priority) -> Res
     Ok(())
 }
 
-/// As [`Store::insert`](crate::Store::insert).
+/// As [`Store::insert_separately`](crate::Store::insert_separately).
 pub(crate) fn insert_records(
     reader: &Reader,
     records: Vec<StoredRecord>,
     priority: Priority,
-) -> impl Future<Output = Result<Vec<InsertOutcome>, StoreError>> + Send + use<> {
+) -> impl Future<Output = Result<Vec<Result<InsertOutcome, StoreError>>, StoreError>> + Send + use<> {
     let tables = reader.tables.clone();
     let submission = admit_insert(&tables, priority).map(|()| {
         // The records that cannot be decided from memory, with their indexes in the insert.
@@ -102,11 +102,11 @@ pub(crate) fn insert_records(
                     match choose_branch(&stream.accepted, &range, &InteriorComparisons::default()) {
                         Ok(decision) if decision.conflict.is_none() => {
                             duplicates.extend(decision.is_duplicate.then_some((key, decision.branch, range.sequences)));
-                            apply_decision((slot, stream), record, decision, queued, &mut awaits_original)
+                            Ok(apply_decision((slot, stream), record, decision, queued, &mut awaits_original))
                         }
                         _ => {
                             deferred.push((index, record));
-                            InsertOutcome::Stored
+                            Ok(InsertOutcome::Stored)
                         }
                     }
                 })
@@ -135,7 +135,7 @@ pub(crate) fn insert_records(
         if let Some(archived) = archived {
             archived.await?;
         }
-        let duplicate_count = outcomes.iter().filter(|outcome| **outcome == InsertOutcome::Duplicate).count();
+        let duplicate_count = outcomes.iter().filter(|outcome| **outcome == Ok(InsertOutcome::Duplicate)).count();
         tables.disk.counters.duplicate_records.add(duplicate_count as u64);
         tables.queues.wait_for_tickets(&tables.disk, tickets).await?;
         Ok(outcomes)
@@ -191,7 +191,7 @@ async fn compare_and_queue(
 async fn insert_deferred(
     insert: DeferredInsert,
     records: Vec<(usize, StoredRecord)>,
-) -> Result<Vec<(usize, InsertOutcome)>, StoreError> {
+) -> Result<Vec<(usize, Result<InsertOutcome, StoreError>)>, StoreError> {
     let (reader, priority) = (&insert.reader, insert.priority);
     let results: Vec<_> = stream::iter(records)
         .map(|(index, record)| async move { (index, compare_and_queue(reader, record, priority).await) })
@@ -201,5 +201,9 @@ async fn insert_deferred(
     for (_, tickets) in results.iter().filter_map(|(_, result)| result.as_ref().ok()) {
         reader.tables.queues.wait_for_tickets(&reader.disk, *tickets).await?;
     }
-    (results.into_iter()).map(|(index, result)| Ok((index, result?.0))).collect()
+    let isolate_error = |(index, result): (usize, Result<(InsertOutcome, Tickets), StoreError>)| match result {
+        Err(error @ StoreError::Archive { .. }) => Ok((index, Err(error))),
+        result => Ok((index, Ok(result?.0))),
+    };
+    results.into_iter().map(isolate_error).collect()
 }

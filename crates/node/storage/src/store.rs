@@ -86,6 +86,16 @@ impl Store {
         records: Vec<StoredRecord>,
         priority: Priority,
     ) -> impl Future<Output = Result<Vec<InsertOutcome>, StoreError>> + Send + use<> {
+        let insertion = self.insert_separately(records, priority);
+        async move { insertion.await?.into_iter().collect() }
+    }
+
+    /// Like [`Store::insert`], but a record whose comparison needs an unavailable archive fails alone.
+    pub fn insert_separately(
+        &self,
+        records: Vec<StoredRecord>,
+        priority: Priority,
+    ) -> impl Future<Output = Result<Vec<Result<InsertOutcome, StoreError>>, StoreError>> + Send + use<> {
         insert_records(&self.reader, records, priority)
     }
 

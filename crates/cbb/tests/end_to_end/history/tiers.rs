@@ -1,5 +1,7 @@
 //! Answers, proofs, fork checks and citations do not depend on the tier.
 
+use cbb_protocol::robot::{Lane, NodeMessage, Refusal, RobotMessage};
+
 use super::*;
 use crate::ingest::raw_robot::{FIRST_EVENT, RawRobot};
 use crate::investigation::stitching::{change_hash, wait_for_one_finding, wait_for_pending};
@@ -103,6 +105,44 @@ async fn upload_after_four_months_resolves_archived_citations_and_completes_the_
         assert_eq!(export_and_verify(&cluster, &selection).await["covered"], json!(["cart", "door"]));
         cluster.run("archive run --all").await.assert_success();
     }
+}
+
+#[tokio::test]
+async fn resent_entries_delay_no_other_segment_during_an_outage_of_the_archive() {
+    let workspace = crate::harness::Workspace::new();
+    let [mounted, unmounted] = ["mount", "unmounted"].map(|name| workspace.get_path(name));
+    std::fs::create_dir(&mounted).unwrap();
+    let cluster = TestCluster::start_in(workspace, 3, "[archive]\ndirectory = '../../mount'\n").await;
+    cluster.run("site create plant").await.assert_success();
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    robot.record_events(30, "a");
+    crate::ingest::raw_robot::upload_ranges(&robot, &[(FIRST_EVENT - 1, 20)]).await;
+    archive_everything(&cluster).await;
+    // A restart empties the caches.
+    restart_nodes(&cluster, |_| ()).await;
+    let mut connection = robot.connect_lane(0, Lane::Backlog).await;
+    connection.upload(robot.build_segment(21, 22)).await.unwrap();
+    std::fs::rename(&mounted, &unmounted).unwrap();
+
+    let segments = [robot.build_segment(5, 10), robot.build_segment(23, 30)];
+    wait_until("only the resent segment is deferred", async || {
+        for segment in &segments {
+            connection.send_message(&RobotMessage::Segment { is_expedited: false }, Some(segment.clone())).await;
+        }
+        let answers = [connection.read_answer().await, connection.read_answer().await];
+        let saved = answers.iter().filter_map(|answer| match answer {
+            NodeMessage::Saved { range, .. } => Some(range.sequences.first),
+            _ => None,
+        });
+        let saved = Vec::from_iter(saved);
+        assert!(!saved.contains(&5), "the resent segment was acknowledged without a comparison");
+        let is_deferred = |answer| matches!(answer, &NodeMessage::Refused { refusal: Refusal::Deferred { .. }, .. });
+        (saved == [23] && answers.iter().any(is_deferred)).then_some(())
+    })
+    .await;
+    std::fs::rename(&unmounted, &mounted).unwrap();
+    wait_until("the resent segment is saved", async || connection.upload(segments[0].clone()).await.ok()).await;
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
 }
 
 #[tokio::test]

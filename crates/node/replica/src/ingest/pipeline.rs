@@ -34,6 +34,8 @@ const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Segments that find no quorum keep their turns this long. Their robots resend them, so a node that
 /// throttles would otherwise spend all of its time on verifying them.
 const FAILED_TURN_DURATION: Duration = Duration::from_secs(3);
+/// How long a robot keeps back a segment whose comparison needs an unavailable archive.
+const ARCHIVE_RETRY_MS: u32 = 5000;
 
 /// Why a submitted segment or entry was not saved.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -285,6 +287,10 @@ async fn save_uploads(
                     range,
                     is_forked: context.reporter.is_chain_forked(&chain),
                 });
+            }
+            // A deferral lets the robot's other segments pass this one.
+            Err(error @ WriteError::NeedsArchive) => {
+                upload.refuse(context, Refusal::Deferred { cause: error.to_string(), retry_after_ms: ARCHIVE_RETRY_MS })
             }
             Err(error) => upload.refuse(context, context.create_unavailable_refusal(error.to_string())),
         }
