@@ -8,4 +8,4 @@
 
 **Fix.** Its exemption counts only for a peer whose state has no archive either.
 
-**Test.** The finder's script, on real processes.
+**Test.** `rollback_to_before_the_adoption_confirms_and_enrols_nothing_during_an_outage`.

@@ -22,4 +22,4 @@ has poses; robots of earlier releases record no markers.
 An independent test of this fix, by a model, found three faults in it. A registered location excluded a robot whose zone was
 unconfirmed (the vector `recoveries`). An event that was dated back to before the restart confirmed its zone
 (`event_from_before_a_restart_confirms_no_zone`). And each urgent event closed its segment, which filled a spool at half its capacity;
-it now gets a marker and a seal. That has only the tester's script.
+it now gets a marker and a seal (`urgent_events_share_a_segment_while_the_zone_is_unconfirmed`).

@@ -16,6 +16,11 @@
 | `log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks` | No `late_*` label unless 60 s have passed |
 | `ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_once` | Exactly one entry for each answered attempt, at most one for a refused one, and no other. A proxy numbers the attempts |
 | `object_of_a_killed_pass_is_deleted_after_a_day_and_a_committed_one_is_kept` | That exactly the orphans are deleted |
+| `confirms_no_retained_value_whose_successor_was_answered_and_lost_in_a_crash` | The `cbb.overflow` entry that `loss.toml` causes. Any unclean restart gives the finding |
+| `copy_of_a_destroyed_block_is_served_with_any_boundaries` | The request to send again in exactly two cases, and no other error |
+| `replicas_keep_their_copies_until_an_upload_is_read_back` | That only numbered markers are in `progress/`. The leader writes those apart from any pass |
+| `known_issue_node_serves_expired_payloads_until_it_repeats_the_pass` | That the payload is served. Any wrong reason counted as the known issue |
+| `node_that_was_declared_lost_returns_the_events_of_*` | A query and an export of one window with both ids of the robot |
 
 The simulator also printed `LostEvent` for the events of its own refused queries. That is now `FailedQuery`, and still fails the run.
 

@@ -525,6 +525,19 @@ def test_publishers_clock_dates_a_message_only_in_a_declared_span(
     assert timing.event_time == pytest.approx(100 - transit * is_declared)
 
 
+@pytest.mark.xfail(reason="a clock's offset looks the same", raises=AssertionError, strict=True)
+def test_known_issue_short_wait_before_the_node_dates_a_message_late() -> None:
+    report_loss = mock.Mock()
+    info = {
+        "publication_sequence_number": 1,
+        "received_timestamp": 1e12,
+        "source_timestamp": 1e12 - 0.4e9,
+    }
+    with mock.patch("cbb.ros2.continuity.time", monotonic=lambda: 100):
+        timing = ContinuityChecker(report_loss, 0).check_message(b"publisher", info, 100, False)
+    assert report_loss.called or timing.event_time == pytest.approx(99.6)
+
+
 def test_latched_message_is_repeated_only_in_an_incomplete_span(fleet: Fleet, node: Any) -> None:
     def is_event_covered(index: int) -> bool:
         event = wait_until("it is saved", lambda: fleet.list_events()[index:])[0]

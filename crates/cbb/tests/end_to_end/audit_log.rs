@@ -268,8 +268,8 @@ async fn copy_first_disk(cluster: &TestCluster) -> PathBuf {
     copy
 }
 
-#[tokio::test]
-async fn names_the_period_of_an_isolated_node_whose_whole_machine_is_rolled_back() {
+/// Lets the first node serve a query in isolation, kills all nodes, and rolls back that node's whole machine.
+async fn roll_back_isolated_machine() -> TestCluster {
     let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
     let copy = copy_first_disk(&cluster).await;
     let read_generations = |directory: &std::path::Path| -> Option<(u64, Vec<(u32, u64)>)> {
@@ -285,16 +285,38 @@ async fn names_the_period_of_an_isolated_node_whose_whole_machine_is_rolled_back
     for index in 0..3 {
         cluster.nodes.kill_node(index).await.unwrap();
     }
-    for index in 1..3 {
-        cluster.nodes.start_node(index).await.unwrap();
-        wait_until("the peer answers", async || cluster.nodes.get_node_status(index).await.ok()).await;
-    }
     std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(0)).unwrap();
     std::fs::rename(copy, cluster.nodes.get_node_data_directory(0)).unwrap();
     _ = std::fs::remove_file(cluster.nodes.get_node_config(0).identity_file.with_added_extension("audit"));
     (0..3).for_each(|index| set_faults(&cluster, index, Default::default()));
+    cluster
+}
+
+async fn start_nodes_in_turn(cluster: &TestCluster, indexes: [usize; 3]) {
+    for index in indexes {
+        cluster.nodes.start_node(index).await.unwrap();
+        wait_until("the node answers", async || cluster.nodes.get_node_status(index).await.ok()).await;
+    }
     cluster.run(START).await.assert_success();
+}
+
+#[tokio::test]
+async fn names_the_period_of_an_isolated_node_whose_whole_machine_is_rolled_back() {
+    let cluster = roll_back_isolated_machine().await;
+    start_nodes_in_turn(&cluster, [1, 2, 0]).await;
     cluster.run("audit --action query").await.assert_error(3, "node-1 was unreachable and then lost its disk");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the query is omitted silently")]
+async fn known_issue_rolled_back_machine_that_starts_before_its_peers_hides_its_audit_entries() {
+    let cluster = roll_back_isolated_machine().await;
+    cluster.nodes.start_node(0).await.unwrap();
+    let client = cluster.nodes.client().with_single_endpoint(0);
+    wait_until("the node has checked its disk", async || client.get_json::<Value>("/v1/audit").await.ok()).await;
+    cluster.run(START).await.assert_success();
+    let output = cluster.run("audit --action query").await;
+    assert!(output.status == 3 || output.stdout.contains("query"), "the query is omitted silently");
 }
 
 /// Lets the first node serve a query while it reaches no peer and its address refuses theirs, and then kills it.

@@ -91,6 +91,11 @@ pub fn run_seed(seed: u64) -> Outcome {
 
 /// Like [`run_seed`], with `variant`.
 pub fn run_variant(seed: u64, variant: Variant) -> Outcome {
+    run_schedule(seed, variant, Simulation::run)
+}
+
+/// Runs `schedule` on the cluster and the robots of `seed`.
+fn run_schedule(seed: u64, variant: Variant, schedule: impl AsyncFnOnce(&mut Simulation) + Send + 'static) -> Outcome {
     let truth = SharedTruth::default();
     let thread_truth = truth.clone();
     let simulate = move || {
@@ -104,7 +109,7 @@ pub fn run_variant(seed: u64, variant: Variant) -> Outcome {
         let runtime = builder.build().expect("a runtime without I/O needs no resources");
         let fabric = LocalSet::new().block_on(&runtime, async {
             let mut simulation = Simulation::start(seed, thread_truth.clone(), variant).await;
-            simulation.run().await;
+            schedule(&mut simulation).await;
             simulation.shut_down().await
         });
         drop(runtime);
@@ -384,3 +389,6 @@ impl Simulation {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -159,6 +159,37 @@ async fn names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_slow_start(
 }
 
 #[tokio::test]
+#[should_panic(expected = "the line is dated after its write")]
+async fn known_issue_line_of_a_named_pipe_with_a_hidden_holder_is_dated_late() {
+    let cluster = start_cluster_with_cart().await;
+    // On a loaded machine, a run without an anchor can have wide enough intervals by chance.
+    for attempt in 0..10 {
+        run_agent(&cluster, "cart", "", "").await.assert_success();
+        let [path, alias] = ["events", "alias"].map(|name| cluster.get_path(format!("{name}-{attempt}")));
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        // The agent finds holders by their path, so a hard link hides this process as another user id would.
+        std::fs::hard_link(&path, &alias).unwrap();
+        let [mut writer, _holder] =
+            [true, false].map(|can_write| std::fs::File::options().read(true).write(can_write).open(&alias).unwrap());
+        writer.write_all(b"{\"type\": \"stop\"}\n").unwrap();
+        let time = Timestamp::now();
+        drop(writer);
+        tokio::time::sleep(4 * MAX_EVENT_DELAY).await;
+        let script = r#"exec 3>"$2" <"$2"; echo '{"type": "go"}' >&3; exec "$0" agent --stdio --robot-dir "$1" 3>&-"#;
+        let mut command = tokio::process::Command::new("sh");
+        command
+            .args(["-c", script, crate::harness::EXECUTABLE])
+            .args([cluster.get_path("cart"), path])
+            .kill_on_drop(true);
+        assert!(command.output().await.unwrap().status.success());
+        let answer = run_query(&cluster, &select_since(time)).await;
+        let event = list_events(&answer).into_iter().rfind(|event| event["type"] == "stop").unwrap();
+        let earliest: Timestamp = event["earliest"].as_str().unwrap().parse().unwrap();
+        assert!(earliest <= time, "the line is dated after its write");
+    }
+}
+
+#[tokio::test]
 async fn clears_the_zone_only_if_the_lost_part_of_an_event_can_name_one() {
     let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
     let agent = start_socket_agent(&cluster).await;
@@ -196,6 +227,7 @@ async fn start_cluster_with_rarely_written_cart() -> TestCluster {
 async fn confirms_no_retained_value_whose_successor_was_answered_and_lost_in_a_crash() {
     let cluster = start_cluster_with_rarely_written_cart().await;
     for (is_killed, expected_kinds) in [(false, &[][..]), (true, &["retained_unconfirmed"])] {
+        let start = Timestamp::now();
         let mut agent = RunningAgent::start(&cluster, "cart", "");
         agent.save_event(json!({"type": "speed_limit", "retained": true, "urgent": true})).await;
         agent.send_request(json!({"type": "speed_limit", "retained": true})).await;
@@ -209,6 +241,11 @@ async fn confirms_no_retained_value_whose_successor_was_answered_and_lost_in_a_c
         run_agent(&cluster, "cart", "", "").await.assert_success();
         let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time}")).await;
         assert_eq!(list_field(&answer["findings"], "kind"), expected_kinds);
+        // Any unclean restart gives that finding. Only `loss.toml` makes the next run declare the successor.
+        let answer = run_query(&cluster, &format!("--site plant --from {start} --to {time} --include-system")).await;
+        let events = crate::robot_session::list_events(&answer);
+        let is_written = events.iter().filter(|it| it["type"] == "speed_limit" && it["context"] != true).count() == 2;
+        assert_ne!(is_written, list_field(&answer["events"], "type").contains(&"cbb.overflow"), "{answer}");
     }
 }
 

@@ -1,5 +1,7 @@
 //! The control state and the audit log after a restore or a rollback.
 
+mod undetected_rollbacks;
+
 use super::formats::copy_files;
 use super::*;
 use crate::harness::list_field;

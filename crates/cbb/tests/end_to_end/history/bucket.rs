@@ -32,8 +32,10 @@ async fn replicas_keep_their_copies_until_an_upload_is_read_back() {
         cluster.run("archive run --all").await.assert_error(1, expected_message);
         assert!(sum_file_bytes(&cluster, ".data") > 3 * EVENT_COUNT * PAYLOAD_BYTES, "{fault:?}");
         let mut paths = find_objects(&store.create_client(), "cbb/").await;
-        let metadata_directories = ["/identity/", "/control/", "/progress/", "/audit/"];
-        paths.retain(|path| !metadata_directories.iter().any(|name| path.as_ref().contains(name)));
+        paths.retain(|path| !["/identity/", "/control/", "/audit/"].iter().any(|name| path.as_ref().contains(name)));
+        // The leader writes a progress marker whenever the log grows, apart from any pass.
+        paths
+            .retain(|path| path.as_ref().split_once("/progress/").is_none_or(|(_, name)| name.parse::<u64>().is_err()));
         assert_eq!(paths, [], "{fault:?}");
         incident.assert_unchanged(&cluster).await;
     }

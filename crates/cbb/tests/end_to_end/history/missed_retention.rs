@@ -1,6 +1,7 @@
 //! A replica without an archive that was down during a retention pass.
 
 use super::*;
+use crate::robot_session::{decode_payload, list_events};
 
 #[tokio::test]
 async fn node_that_missed_a_pass_deletes_the_same_payloads_and_no_others() {
@@ -82,5 +83,8 @@ async fn known_issue_node_serves_expired_payloads_until_it_repeats_the_pass() {
     config["endpoints"].as_array_mut().unwrap().truncate(1);
     std::fs::write(&path, config.to_string()).unwrap();
     let answer = run_query(&cluster, &incident.selection).await;
-    assert_eq!(list_reasons(&answer), ["cart expired"], "the expired payload is served");
+    let has_payload =
+        list_events(&answer).iter().any(|event| event["redacted"] != true && decode_payload(event) == b"1");
+    assert!(!has_payload, "the expired payload is served");
+    assert_eq!(list_reasons(&answer), ["cart expired"]);
 }

@@ -242,3 +242,31 @@ async fn known_issue_resend_of_deleted_events_is_marked_after_a_revocation() {
     let is_marked = |event: &Value| event["type"] == "lidar" && event["after_revocation"] == true;
     assert!(!answer["events"].as_array().unwrap().iter().any(is_marked), "an earlier event is marked");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the copy keeps its payload")]
+async fn known_issue_rule_for_one_type_keeps_the_payload_of_a_revoked_copy() {
+    let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
+    record_with(&cluster, "cart", "", &[]).await;
+    record_with(&cluster, "cart", "--offline", &create_events("lidar")).await;
+    cluster.run("robot salvage cart").await.assert_success();
+    wait_until_logged(&cluster, &crate::robot_session::select_since(start)).await;
+    archive_everything(&cluster).await;
+    cluster.run("robot revoke cart --reason wreck").await.assert_success();
+    // No node can read the originals during the resend.
+    let (_, marker_path) = find_files(&cluster, "/identity/").remove(0);
+    let (archive_path, moved_path) = (marker_path.ancestors().nth(2).unwrap(), cluster.get_path("unmounted"));
+    cluster.nodes.stop().await.unwrap();
+    std::fs::rename(archive_path, &moved_path).unwrap();
+    advance_clocks(&cluster, 2).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    std::fs::rename(moved_path, archive_path).unwrap();
+    super::identity::wait_until_healthy(&cluster).await;
+
+    cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "redacted_events").await > 0);
+    cluster.run("retention apply").await.assert_success();
+    cluster.run("archive run --all").await.assert_success();
+    assert_eq!(count_payloads(&cluster, start, "lidar").await, 0);
+    assert!(sum_file_bytes(&cluster, "/objects/") < EVENT_COUNT * PAYLOAD_BYTES / 2, "the copy keeps its payload");
+}

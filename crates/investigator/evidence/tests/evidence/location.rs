@@ -1,6 +1,6 @@
 //! Which robots an area selects, by every kind of location that they report.
 
-use cbb_causality::{ClockPolicy, PoseNeighbours, PresencePlanner, narrow_window};
+use cbb_causality::{ClockPolicy, PoseNeighbours, PresencePlanner, PresenceRecord, narrow_window};
 use cbb_control_state::FixedLocation;
 use cbb_evidence::{Circle, Selection};
 
@@ -204,11 +204,30 @@ fn answer_has_no_last_pose_that_an_unloaded_entry_can_have_replaced() {
     }
 }
 
-#[test]
-fn index_excludes_a_robot_with_only_poses_unless_its_path_meets_the_area() {
-    let header = evaluate_all(&[], select_dock()).get_header().clone();
+/// Returns the record that the summaries of the segments of `robot` give in place of its entries.
+fn find_presence_record(robot: &Robot, selection: Selection, needs_proof: bool) -> Option<PresenceRecord> {
+    let header = evaluate_all(&[], selection).get_header().clone();
     let (window, policy, regions) =
         (header.selection.window(), ClockPolicy::new(0, START), header.get_area().list_regions());
+    let summaries = Vec::from_iter(robot.segments.iter().map(summarize));
+    let summaries = Vec::from_iter(&summaries);
+    let narrowed = narrow_window(&summaries, window, &policy);
+    let previous = Some(summaries[narrowed.bracketed.start - 1]);
+    let planner = PresencePlanner {
+        summaries: &summaries,
+        narrowed: &narrowed,
+        window,
+        policy: &policy,
+        regions: &regions,
+        neighbours: PoseNeighbours { previous, is_previous_linked: true, ..PoseNeighbours::default() },
+        min_attested_entries: 0,
+        needs_proof,
+    };
+    planner.find_record(|sequence| read_seal(robot, sequence).ok_or(())).unwrap()
+}
+
+#[test]
+fn index_excludes_a_robot_with_only_poses_unless_its_path_meets_the_area() {
     for (second_inside, is_outside) in [(3, true), (12, false)] {
         let robot = create_robot("cart", |robot| {
             for second in 1..20 {
@@ -220,24 +239,9 @@ fn index_excludes_a_robot_with_only_poses_unless_its_path_meets_the_area() {
                 robot.seal();
             }
         });
-        let summaries = Vec::from_iter(robot.segments.iter().map(summarize));
-        let summaries = Vec::from_iter(&summaries);
-        let narrowed = narrow_window(&summaries, window, &policy);
-        let previous = Some(summaries[narrowed.bracketed.start - 1]);
-        let planner = PresencePlanner {
-            summaries: &summaries,
-            narrowed: &narrowed,
-            window,
-            policy: &policy,
-            regions: &regions,
-            neighbours: PoseNeighbours { previous, is_previous_linked: true, ..PoseNeighbours::default() },
-            min_attested_entries: 0,
-            needs_proof: false,
-        };
-        let find_record =
-            |planner: PresencePlanner| planner.find_record(|sequence| read_seal(&robot, sequence).ok_or(())).unwrap();
-        assert_eq!(find_record(planner).is_some_and(|it| it.indexed_absence.unwrap().is_conclusive), is_outside);
-        assert_eq!(find_record(PresencePlanner { needs_proof: true, ..planner }), None);
+        let find_record = |needs_proof| find_presence_record(&robot, select_dock(), needs_proof);
+        assert_eq!(find_record(false).is_some_and(|it| it.indexed_absence.unwrap().is_conclusive), is_outside);
+        assert_eq!(find_record(true), None);
     }
 }
 
@@ -273,9 +277,6 @@ fn seals_alone_decide_for_a_block_with_the_first_entries_of_a_boot() {
 
 #[test]
 fn index_excludes_a_restarted_robot_only_if_its_entries_do() {
-    let header = evaluate_all(&[], select_disc()).get_header().clone();
-    let (window, policy, regions) =
-        (header.selection.window(), ClockPolicy::new(0, START), header.get_area().list_regions());
     for has_crashed in [false, true] {
         let robot = create_robot("cart", |robot| {
             record_reports(robot, &[(1000, None, Some(50))], &[]);
@@ -289,21 +290,7 @@ fn index_excludes_a_restarted_robot_only_if_its_entries_do() {
             robot.anchor(at(9100));
             record_reports(robot, &[(15_000, None, Some(50))], &[]);
         });
-        let summaries = Vec::from_iter(robot.segments.iter().map(summarize));
-        let summaries = Vec::from_iter(&summaries);
-        let narrowed = narrow_window(&summaries, window, &policy);
-        let previous = Some(summaries[narrowed.bracketed.start - 1]);
-        let planner = PresencePlanner {
-            summaries: &summaries,
-            narrowed: &narrowed,
-            window,
-            policy: &policy,
-            regions: &regions,
-            neighbours: PoseNeighbours { previous, is_previous_linked: true, ..PoseNeighbours::default() },
-            min_attested_entries: 0,
-            needs_proof: false,
-        };
-        let record = planner.find_record(|sequence| read_seal(&robot, sequence).ok_or(())).unwrap();
+        let record = find_presence_record(&robot, select_disc(), false);
         let is_elsewhere = !evaluate_all(&[robot], select_disc()).get_summary().elsewhere.is_empty();
         assert_eq!([record.is_some(), is_elsewhere], [!has_crashed; 2]);
     }

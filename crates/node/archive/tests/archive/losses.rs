@@ -183,14 +183,20 @@ fn build_two_blocks(chain: &TestChain) -> Vec<StoredRecord> {
 #[tokio::test(start_paused = true)]
 async fn copy_of_a_destroyed_block_is_served_with_any_boundaries() {
     let chain = TestChain::generate(0, 1000);
-    for (first, last, expected) in [
-        (0, 99, &[(0, 99), (500, 999)][..]),
-        (0, 499, &[(0, 999)]),
-        (450, 550, &[(450, 999)]),
-        (300, 999, &[(300, 999)]),
+    for (first, last, needs_resend, expected) in [
+        (0, 99, false, &[(0, 99), (500, 999)][..]),
+        (0, 499, false, &[(0, 999)]),
+        (450, 550, true, &[(450, 999)]),
+        (300, 999, true, &[(300, 999)]),
     ] {
         let node = open_with_destroyed_block(build_two_blocks(&chain)).await;
-        resend_record(&node.store, &chain.build_record(first, last)).await;
+        let insert_copy = || node.store.insert(vec![chain.build_record(first, last)], Priority::Bulk);
+        // A record that ends in the intact block is first taken for a duplicate.
+        if needs_resend {
+            let error = insert_copy().await.unwrap_err().to_string();
+            assert!(error.contains("is destroyed; send them again"), "first={first}: {error}");
+        }
+        assert_eq!(insert_copy().await.unwrap(), [InsertOutcome::Stored], "first={first} last={last}");
         for _ in 0..2 {
             let records = read_stream(&node.store, &chain.stream).await.unwrap();
             let sequences = cbb_format::SequenceSet::from(list_ranges(&records));
@@ -237,7 +243,8 @@ async fn copy_of_a_destroyed_block_is_served_if_the_fork_is_outside_its_extent()
 
 /// Inserts `record`, and again if that fails, as a robot does.
 async fn resend_record(store: &Store, record: &StoredRecord) {
-    if store.insert(vec![record.clone()], Priority::Bulk).await.is_err() {
+    if let Err(error) = store.insert(vec![record.clone()], Priority::Bulk).await {
+        assert!(error.to_string().contains("is destroyed; send them again"), "{error}");
         store.insert(vec![record.clone()], Priority::Bulk).await.unwrap();
     }
 }

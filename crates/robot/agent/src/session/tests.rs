@@ -27,18 +27,62 @@ impl Executor for JobQueue {
     }
 }
 
+struct Fixture {
+    robot: Robot,
+    stream: Arc<InputStream>,
+    writer: UnixStream,
+    session: Session,
+    jobs: mpsc::UnboundedReceiver<Job>,
+    _directory: tempfile::TempDir,
+}
+
+impl Fixture {
+    fn start(options: RobotOptions) -> Self {
+        let (directory, (job_sender, jobs)) = (tempfile::tempdir().unwrap(), mpsc::unbounded_channel());
+        let mut platform = Platform::system();
+        (platform.file_system, platform.executor) =
+            (Arc::new(MemoryFileSystem::default()), Arc::new(JobQueue(job_sender)));
+        let enrollment = Enrollment::prepare(&platform, directory.path(), FleetId::ZERO, "cart").unwrap();
+        enrollment.complete(Vec::new(), options).unwrap();
+        let robot =
+            OfflineRobot::open(platform, directory.path()).unwrap().with_upload_paused(true).start(Arc::new(()));
+        let (reader, writer) = UnixStream::pair().unwrap();
+        let stream = StreamMonitor::start().unwrap().add_stream(reader.into(), robot.get_monotonic_time()).unwrap();
+        let session = Session::new(robot.clone(), stream.clone(), None, InputTable::open(directory.path(), &robot));
+        Self { robot, stream, writer, session, jobs, _directory: directory }
+    }
+
+    /// Reports ever older losses, and asserts that each declaration is durable by the time of its response.
+    async fn assert_declaration_is_durable(mut self, is_disk_stalled: bool) {
+        let start = Instant::now();
+        for index in 0..100 {
+            let status = self.robot.get_status();
+            writeln!(&self.writer, "{}", json!({"command": "report_dropped_events", "event_count": 1, "age_ms": 1000 + 50 * index + 2 * start.elapsed().as_millis()}))
+            .unwrap();
+            let mut output = Vec::new();
+            tokio::select! {
+                () = run_jobs(&mut self.jobs), if !is_disk_stalled => unreachable!("the robot keeps the queue open"),
+                result = self.session.handle_input(&mut output) => assert!(result.unwrap()),
+            }
+            assert!(serde_json::from_slice::<Value>(&output).unwrap()["status"].is_object());
+            let later_status = self.robot.get_status();
+            let is_declared = later_status.overflow_entry_count > status.overflow_entry_count;
+            let is_synced = later_status.durable_entry_count > status.last_sequence + 1;
+            assert!(is_declared && is_synced, "the response precedes the durable declaration");
+        }
+    }
+}
+
+async fn run_jobs(jobs: &mut mpsc::UnboundedReceiver<Job>) {
+    while let Some(job) = jobs.recv().await {
+        job();
+    }
+}
+
 /// The runtime's clock is paused, so no load makes a sync time out.
 #[tokio::test(start_paused = true)]
 async fn executes_input_during_a_slow_sync_and_answers_only_durable_declarations() {
-    let (directory, (job_sender, mut jobs)) = (tempfile::tempdir().unwrap(), mpsc::unbounded_channel());
-    let mut platform = Platform::system();
-    (platform.file_system, platform.executor) = (Arc::new(MemoryFileSystem::default()), Arc::new(JobQueue(job_sender)));
-    let enrollment = Enrollment::prepare(&platform, directory.path(), FleetId::ZERO, "cart").unwrap();
-    enrollment.complete(Vec::new(), RobotOptions::default()).unwrap();
-    let robot = OfflineRobot::open(platform, directory.path()).unwrap().with_upload_paused(true).start(Arc::new(()));
-    let (reader, writer) = UnixStream::pair().unwrap();
-    let stream = StreamMonitor::start().unwrap().add_stream(reader.into(), robot.get_monotonic_time()).unwrap();
-    let mut session = Session::new(robot.clone(), stream.clone(), None, InputTable::open(directory.path(), &robot));
+    let Fixture { robot, stream, writer, mut session, mut jobs, _directory } = Fixture::start(RobotOptions::default());
 
     let start = Instant::now();
     // Each event is older than every declared span.
@@ -71,4 +115,38 @@ async fn executes_input_during_a_slow_sync_and_answers_only_durable_declarations
         () = check_responses => {}
     }
     assert!(concurrent_event_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_a_report_of_dropped_events_after_its_sync() {
+    Fixture::start(RobotOptions::default()).assert_declaration_is_durable(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the response precedes the durable declaration")]
+async fn known_issue_stalled_spool_answers_before_its_declaration_is_durable() {
+    Fixture::start(RobotOptions::default()).assert_declaration_is_durable(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the response precedes the durable declaration")]
+async fn known_issue_full_spool_answers_before_its_declaration_is_durable() {
+    let mut fixture = Fixture::start(RobotOptions { spool_limit_bytes: 64 << 10, ..RobotOptions::default() });
+    let (robot, platform, mut payload) = (&fixture.robot, Platform::system(), vec![0; 1 << 12]);
+    let fill_spool = async {
+        while !payload.is_empty() {
+            payload.fill_with(|| platform.generate_random());
+            let result =
+                robot.record(&Event { event_type: "scan", payload: &payload, urgent: true, ..Event::default() });
+            if matches!(result, Err(RecordError::SpoolFull { .. })) {
+                payload.truncate(payload.len() / 2);
+            }
+            robot.flush().await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = run_jobs(&mut fixture.jobs) => unreachable!("the robot keeps the queue open"),
+        () = fill_spool => {}
+    }
+    fixture.assert_declaration_is_durable(false).await;
 }

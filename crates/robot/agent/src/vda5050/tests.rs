@@ -18,6 +18,7 @@ struct Output {
     /// Each event's type with its marks, and each loss with its count and its start in seconds.
     lines: Vec<String>,
     subjects: Vec<String>,
+    last_age: Duration,
 }
 
 impl EventSink for Output {
@@ -29,6 +30,7 @@ impl EventSink for Output {
         line.extend([event.urgent.then_some(" urgent"), event.pose.map(|_| " pose")].into_iter().flatten());
         let header = cbb_format::Header { sequence: self.lines.len() as u64, ..Default::default() };
         self.lines.push(line);
+        self.last_age = event.age;
         self.subjects.push(event.subjects.concat());
         Some(Token::new(Default::default(), &header, Default::default()))
     }
@@ -40,7 +42,8 @@ impl EventSink for Output {
 
 impl Fixture {
     fn new(messages: &[(&str, Value)]) -> Self {
-        let output = Output { start_time: Instant::now(), lines: Vec::new(), subjects: Vec::new() };
+        let output =
+            Output { start_time: Instant::now(), lines: Vec::new(), subjects: Vec::new(), last_age: Duration::ZERO };
         let mut fixture = Self { mapper: MessageMapper::default(), output, elapsed_seconds: 0 };
         for (name, message) in messages {
             fixture.send_message(&format!("uagv/v2/acme/7/{name}"), &message.to_string(), false);
@@ -320,6 +323,19 @@ fn known_issue_step_of_a_vehicles_clock_is_declared_as_a_delay() {
 #[should_panic(expected = "a lasting delay is covered")]
 fn known_issue_lasting_delay_counts_as_a_step_of_the_vehicles_clock() {
     assert!(is_steady_delay_declared(50), "a lasting delay is covered");
+}
+
+#[test]
+#[should_panic(expected = "the wait is not stated")]
+fn known_issue_short_wait_before_the_broker_dates_a_state_late() {
+    let mut fixture = Fixture::new(&[]);
+    // The messages arrive once a second, so the last one has waited for 0.4 s.
+    for seconds in ["10.9", "11.9", "12.5"] {
+        let message = json!({"timestamp": format!("2027-01-08T14:02:{seconds}Z")});
+        fixture.send_message("uagv/v2/acme/7/state", &message.to_string(), false);
+    }
+    let is_declared = fixture.output.lines.iter().any(|line| line.starts_with("loss"));
+    assert!(is_declared || fixture.output.last_age >= Duration::from_millis(400), "the wait is not stated");
 }
 
 #[test]

@@ -159,6 +159,25 @@ async fn event_from_before_a_restart_confirms_no_zone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn urgent_events_share_a_segment_while_the_zone_is_unconfirmed() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let mut robot = machine.open();
+    robot.record(&Event { zone: Some("aisle"), ..create_event(&[]) }).unwrap();
+    robot.flush().unwrap();
+    drop(robot);
+    let mut robot = machine.open();
+    (0..20).for_each(|_| _ = robot.record(&Event { urgent: true, ..create_event(&[]) }).unwrap());
+    robot.shutdown().unwrap();
+    let spool_bytes: u64 = machine.list_spool_files().iter().map(|(_, length)| length).sum();
+    // With a segment for each event, the spool has about 13,000 bytes.
+    assert!(spool_bytes < 9000, "spool_bytes={spool_bytes}");
+    machine.drain().await;
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    assert!(entries.iter().filter(|entry| entry.event_type == "cbb.unconfirmed_zone").count() >= 20);
+}
+
+#[tokio::test(start_paused = true)]
 async fn loss_since_the_start_of_the_clock_states_the_boots_of_that_clock() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);

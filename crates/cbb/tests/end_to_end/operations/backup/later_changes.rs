@@ -237,7 +237,12 @@ async fn assert_lost_node_returns_events(site: &str, removed_directory: Option<&
 
     start_lost_node(&cluster).await;
     assert_eq!(run_query(&cluster, &earlier_selection.replace("plant", "yard")).await["events"], json!([]));
-    for (selection, expected_types) in [(earlier_selection, &["old_key", "cart"][..]), (later_selection, &["new_id"])] {
+    let (site_and_start, _) = earlier_selection.split_once(" --to ").unwrap();
+    let whole_selection = format!("{site_and_start} --to {}", later_selection.split_once(" --to ").unwrap().1);
+    let whole_types = &["old_key", "cart", "new_id"][..if site == "plant" { 3 } else { 2 }];
+    for (selection, expected_types) in
+        [(earlier_selection, &["old_key", "cart"][..]), (later_selection, &["new_id"]), (whole_selection, whole_types)]
+    {
         assert_eq!(list_field(&run_query(&cluster, &selection).await["events"], "type"), expected_types);
         export_until(&cluster, &selection, "events.cbb", "witnessed_before").await;
     }

@@ -53,6 +53,19 @@ fn known_issue_later_receipts_change_an_unanchored_interval() {
 }
 
 #[test]
+#[should_panic(expected = "the loaded anchors decide")]
+fn known_issue_distant_anchor_of_a_faulty_monotonic_clock_changes_an_interval() {
+    let mut robot = record_delayed_anchor("cart", 0);
+    [15_000, 16_000, 17_000].into_iter().for_each(|time| robot.anchor(at(time)));
+    let expected = get_brake_interval(robot.clone());
+    let mut healthy_robot = robot.clone();
+    robot.pause_clock(2 * SECOND);
+    [&mut robot, &mut healthy_robot].into_iter().for_each(|robot| robot.anchor(at(30_000)));
+    assert_eq!(get_brake_interval(healthy_robot), expected);
+    assert_eq!(get_brake_interval(robot), expected, "the loaded anchors decide");
+}
+
+#[test]
 #[should_panic(expected = "an event of second 40 is listed")]
 fn known_issue_boot_whose_anchors_expired_is_listed_in_earlier_windows() {
     let mut robot = create_robot("cart", |_| ());
