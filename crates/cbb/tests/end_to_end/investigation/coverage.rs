@@ -185,6 +185,9 @@ async fn offline_start_on_a_wiped_spool_leaves_earlier_windows_covered() {
     let start = Timestamp::now();
     record_event(&cluster, "cart", json!({"type": "brake"})).await;
     let selection = close_window(&cluster, start, &["cart"]).await;
+    // The new chain starts after an entry of the old one, and an event that waited can be 0.5 s before its entry.
+    wait_for_event_age(&cluster, "--include-system", 1).await;
+    close_window(&cluster, start, &["cart"]).await;
     record_with(&cluster, "cart", "", &[]).await;
     std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
     let wiped_at = Timestamp::now();
