@@ -1,6 +1,7 @@
 //! `cbb agent` on stdio and on a socket.
 
 mod inputs;
+mod retained;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

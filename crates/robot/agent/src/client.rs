@@ -3,19 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Read};
 use std::num::NonZeroU64;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use cbb_client::Event;
+use cbb_format::ChannelSchema;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::net::{self, AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::net::{self, SendFlags};
 use serde::Serialize;
 
 use crate::AgentError;
+use crate::client_socket::ClientSocket;
 use crate::lines::LineSplitter;
-use crate::messages::{Command, Response, append_line};
+use crate::messages::{Command, EventRequest, Response, append_line};
 use crate::socket::BURST_INTERVAL;
 use crate::stream::poll_readable;
 
@@ -31,7 +33,7 @@ const MIN_STATED_AGE: Duration = Duration::from_millis(10);
 /// marked as `queued`, so that the agent declares a loss if this process ends with further requests in its buffer.
 const CONGESTED_REQUEST_COUNT: usize = 32;
 const CONGESTED_BYTES: usize = 32 << 10;
-/// The number of types and sources whose unconfirmed retained events are tracked.
+/// The number of types and sources whose unconfirmed retained events are tracked, and that of dropped schemas.
 const MAX_RETAINED_KEY_COUNT: usize = 1024;
 /// The blank bytes after a request's opening brace, which `"age_ms":N,"queued":true,` replaces when it is sent.
 const AGE_FIELD_BYTES: usize = 48;
@@ -44,13 +46,15 @@ pub(crate) type RetainedKey = (String, Option<String>);
 struct Request {
     id: u64,
     line: Vec<u8>,
-    /// The length of `line`, which is freed once it is written.
+    /// The length of `line`, which is freed once it is written, unless it is a schema.
     length: usize,
     /// The events that are lost if the agent never executes this request.
     event_count: u64,
     /// When the first of them happened, or `None` for a command that reports no event.
     event_time: Option<Instant>,
     is_drop_report: bool,
+    /// The entry type, if it is a schema.
+    schema_type: Option<String>,
 }
 
 impl Request {
@@ -74,7 +78,7 @@ impl Request {
 
 struct Connection {
     path: PathBuf,
-    stream: Option<UnixStream>,
+    stream: Option<ClientSocket>,
     splitter: LineSplitter,
     unsent: VecDeque<Request>,
     unsent_bytes: usize,
@@ -86,6 +90,8 @@ struct Connection {
     awaited: Vec<(u64, Option<Response>)>,
     /// The events that were lost and not yet reported, and when the first of them happened.
     dropped_events: Option<(u64, Instant)>,
+    /// The entry types of the schemas among them.
+    dropped_schema_types: BTreeSet<String>,
     /// The inputs that each new stream opens.
     inputs: BTreeSet<String>,
     /// The timeout that each new stream with inputs sets.
@@ -103,7 +109,7 @@ pub(crate) struct AgentClient {
 
 impl AgentClient {
     pub(crate) fn connect(path: &Path, response_timeout: Duration) -> Result<Self, AgentError> {
-        let stream = connect_stream(path).map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
+        let stream = ClientSocket::connect(path).map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
         let connection = Connection {
             path: path.into(),
             stream: Some(stream),
@@ -115,6 +121,7 @@ impl AgentClient {
             next_request_id: 0,
             awaited: Vec::new(),
             dropped_events: None,
+            dropped_schema_types: BTreeSet::new(),
             inputs: BTreeSet::new(),
             input_timeout_ms: None,
             unconfirmed_retained: BTreeMap::new(),
@@ -138,6 +145,12 @@ impl AgentClient {
         let can_wait = connection.is_idle();
         let id = connection.enqueue_request(request, Some(event_time));
         if let Some(key) = retained_key {
+            if key.0.starts_with(ChannelSchema::TYPE_PREFIX) {
+                match id {
+                    Ok(_) => connection.mark_last_request_as_schema(key.0.clone()),
+                    Err(_) => connection.add_dropped_schema(key.0.clone()),
+                }
+            }
             connection.track_retained_event(key, id.as_ref().ok().copied());
         }
         let id = id?;
@@ -217,8 +230,8 @@ fn retry_until_idle(connection: &Weak<Mutex<Connection>>) {
         };
         let mut connection = connection.lock();
         // Without an unanswered request, only its end makes the stream readable.
-        let has_ended = |stream: &UnixStream| matches!(poll_readable(stream, Some(Duration::ZERO)), Ok(true));
-        if connection.is_idle() && connection.stream.as_ref().is_some_and(has_ended) {
+        let has_ended = |stream| matches!(poll_readable(stream, Some(Duration::ZERO)), Ok(true));
+        if connection.is_idle() && connection.stream.as_deref().is_some_and(has_ended) {
             connection.disconnect();
         }
         connection.exchange_messages();
@@ -248,14 +261,6 @@ fn resolve_retained_event(unconfirmed: &mut BTreeMap<RetainedKey, Option<u64>>, 
     unconfirmed.retain(|_, id| id.take_if(|id| *id == request_id).is_none() || is_lost);
 }
 
-/// Connects without blocking, also when the agent's accept queue is full.
-fn connect_stream(path: &Path) -> io::Result<UnixStream> {
-    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
-    let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
-    net::connect(&socket, &SocketAddrUnix::new(path)?)?;
-    Ok(socket.into())
-}
-
 impl Connection {
     fn is_idle(&self) -> bool {
         self.unsent.is_empty() && self.unanswered.is_empty() && self.dropped_events.is_none()
@@ -282,10 +287,26 @@ impl Connection {
         }
     }
 
+    fn mark_last_request_as_schema(&mut self, schema_type: String) {
+        self.unsent.back_mut().expect("a request was just queued").schema_type = Some(schema_type);
+    }
+
+    fn add_dropped_schema(&mut self, schema_type: String) {
+        if self.dropped_schema_types.len() < MAX_RETAINED_KEY_COUNT {
+            self.dropped_schema_types.insert(schema_type);
+        }
+    }
+
     fn enqueue_drop_report(&mut self) {
         if let Some((event_count, event_time)) = self.dropped_events.take() {
             let command = Command::ReportDroppedEvents { event_count, age_ms: 0 };
             self.push_request(&command, event_count, Some(event_time), true);
+            // An empty schema entry keeps exports from using the definition that a dropped one replaced.
+            for schema_type in std::mem::take(&mut self.dropped_schema_types) {
+                let event = Event { event_type: &schema_type, retained: true, ..Event::default() };
+                self.push_request(&EventRequest::from(&event), 0, Some(Instant::now()), false);
+                self.mark_last_request_as_schema(schema_type);
+            }
         }
     }
 
@@ -303,7 +324,7 @@ impl Connection {
         self.unsent_bytes += line.len();
         self.next_request_id += 1;
         let (id, length) = (self.next_request_id, line.len());
-        self.unsent.push_back(Request { id, line, length, event_count, event_time, is_drop_report });
+        self.unsent.push_back(Request { id, line, length, event_count, event_time, is_drop_report, schema_type: None });
         self.next_request_id
     }
 
@@ -325,7 +346,7 @@ impl Connection {
 
     fn write_or_disconnect(&mut self) {
         if self.stream.is_none() {
-            self.stream = connect_stream(&self.path).ok();
+            self.stream = ClientSocket::connect(&self.path).ok();
             let inputs = self.stream.as_ref().map(|_| self.inputs.clone()).unwrap_or_default();
             let timeout_ms = self.input_timeout_ms.filter(|_| !inputs.is_empty());
             let set_timeout = timeout_ms.map(|timeout_ms| Command::SetInputTimeout { timeout_ms });
@@ -343,19 +364,24 @@ impl Connection {
     }
 
     /// The agent may or may not have recorded the unanswered events. Sending them again could
-    /// record them twice, so they are reported as dropped.
+    /// record them twice, so they are reported as dropped. Only a schema is harmless to repeat.
     fn disconnect(&mut self) {
         self.stream = None;
         self.splitter = LineSplitter::default();
         self.written_bytes = 0;
-        for request in self.unanswered.drain(..) {
+        for request in self.unanswered.drain(..).rev() {
+            if request.schema_type.is_some() {
+                self.unsent_bytes += request.length;
+                self.unsent.push_front(request);
+                continue;
+            }
             resolve_retained_event(&mut self.unconfirmed_retained, request.id, true);
             count_dropped_events(&mut self.dropped_events, request.event_count, request.event_time);
         }
     }
 
     fn write_requests(&mut self) -> io::Result<()> {
-        let Some(stream) = &self.stream else {
+        let Some(stream) = self.stream.as_deref() else {
             return Ok(());
         };
         while let (unsent_count, Some(request)) = (self.unsent.len(), self.unsent.front_mut()) {
@@ -372,7 +398,10 @@ impl Connection {
             }
             if self.written_bytes == request.line.len() {
                 self.written_bytes = 0;
-                self.unsent_bytes -= std::mem::take(&mut request.line).len();
+                self.unsent_bytes -= request.length;
+                if request.schema_type.is_none() {
+                    request.line = Vec::new();
+                }
                 self.unanswered.extend(self.unsent.pop_front());
             }
         }
@@ -380,7 +409,7 @@ impl Connection {
     }
 
     fn read_responses(&mut self) -> io::Result<()> {
-        let Some(stream) = &mut self.stream else {
+        let Some(mut stream) = self.stream.as_deref() else {
             return Ok(());
         };
         let mut buffer = [0; 4096];
@@ -412,7 +441,7 @@ impl Connection {
     /// Waits until the socket is ready. Returns `false` at `deadline` or without a socket.
     fn wait_for_socket(&self, deadline: Instant) -> bool {
         let remaining = deadline.saturating_duration_since(Instant::now());
-        let (Some(stream), Ok(timeout)) = (&self.stream, Timespec::try_from(remaining)) else {
+        let (Some(stream), Ok(timeout)) = (self.stream.as_deref(), Timespec::try_from(remaining)) else {
             return false;
         };
         let events = if self.unsent.is_empty() { PollFlags::IN } else { PollFlags::OUT };
@@ -423,6 +452,9 @@ impl Connection {
     fn report_unsent_events(&mut self) {
         for request in std::mem::take(&mut self.unsent) {
             count_dropped_events(&mut self.dropped_events, request.event_count, request.event_time);
+            if let Some(schema_type) = request.schema_type {
+                self.add_dropped_schema(schema_type);
+            }
         }
         if self.dropped_events.is_some() {
             (self.stream, self.inputs, self.written_bytes) = (None, BTreeSet::new(), 0);

@@ -20,13 +20,13 @@ use super::{TIMEOUT, list_reasons_at, send_signal, start_socket_agent, stop_sock
 use crate::harness::{TestCluster, list_field, wait_until};
 use crate::robot_session::*;
 
-async fn start_cluster_with_cart() -> TestCluster {
+pub(super) async fn start_cluster_with_cart() -> TestCluster {
     let cluster = TestCluster::start().await;
     enroll_robot(&cluster, "cart").await;
     cluster
 }
 
-fn connect_recorder(cluster: &TestCluster) -> Recorder {
+pub(super) fn connect_recorder(cluster: &TestCluster) -> Recorder {
     Recorder::connect(&cluster.get_path("agent.sock"), None, Duration::ZERO).unwrap()
 }
 
@@ -37,7 +37,7 @@ fn open_input(cluster: &TestCluster) -> Recorder {
 }
 
 /// Returns once no thread of `agent` runs.
-async fn pause_agent(agent: &Child) {
+pub(super) async fn pause_agent(agent: &Child) {
     send_signal(agent, Signal::STOP);
     wait_until("the agent is paused", async || {
         let mut threads = std::fs::read_dir(format!("/proc/{}/task", agent.id().unwrap())).unwrap().flatten();

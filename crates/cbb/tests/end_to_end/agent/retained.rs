@@ -1,0 +1,89 @@
+//! Schemas and retained events of clients while the agent is stalled.
+
+use std::time::Duration;
+
+use cbb_agent::Recorder;
+use cbb_client::Event;
+use cbb_format::ChannelSchema;
+use jiff::Timestamp;
+use rustix::process::Signal;
+
+use super::inputs::{connect_recorder, pause_agent, start_cluster_with_cart};
+use super::{TIMEOUT, send_signal, start_socket_agent, stop_socket_agent};
+use crate::harness::TestCluster;
+use crate::robot_session::*;
+
+fn create_schema(message_encoding: &str) -> ChannelSchema {
+    ChannelSchema { message_encoding: message_encoding.into(), ..ChannelSchema::default() }
+}
+
+fn record_message(recorder: &Recorder) {
+    recorder.record(&Event { event_type: "/drive", payload: b"message", ..Event::default() }).unwrap();
+}
+
+/// Records events until the socket and the buffer of `recorder` are full.
+fn fill_buffer(recorder: &Recorder) {
+    while recorder.record(&Event { event_type: "scan", payload: &[7; 1 << 20], ..Event::default() }).is_ok() {}
+}
+
+/// Returns the messages of `/drive` and the encodings of its schemas, in order. An empty schema has none.
+async fn list_drive_entries(cluster: &TestCluster, start: Timestamp) -> Vec<String> {
+    let options = format!("{} --include-system --type /drive --type cbb.schema:/drive", select_since(start));
+    let answer = run_query(cluster, &options).await;
+    let events = list_events(&answer).into_iter().filter(|it| it["type"].as_str().unwrap().ends_with("/drive"));
+    let describe_payload = |payload: Vec<u8>| {
+        ChannelSchema::decode(&payload).map_or(String::from_utf8(payload).unwrap(), |it| it.message_encoding)
+    };
+    events.map(decode_payload).map(describe_payload).collect()
+}
+
+#[tokio::test]
+async fn replaces_a_schema_that_a_full_client_buffer_refused() {
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    let (agent, recorder) = (start_socket_agent(&cluster).await, connect_recorder(&cluster));
+    pause_agent(&agent).await;
+    recorder.record_schema("/drive", &create_schema("v1")).unwrap();
+    fill_buffer(&recorder);
+    assert!(recorder.record_schema("/drive", &create_schema("v2")).unwrap_err().is_overflow());
+    send_signal(&agent, Signal::CONT);
+    assert!(recorder.close(TIMEOUT).unwrap());
+    record_message(&recorder);
+    recorder.record_schema("/drive", &create_schema("v3")).unwrap();
+    // The loss of another event keeps the schema.
+    recorder.report_dropped_events(1, Duration::ZERO).unwrap();
+    assert!(recorder.close(TIMEOUT).unwrap());
+    stop_socket_agent(agent).await;
+    assert_eq!(list_drive_entries(&cluster, start).await, ["v1", "", "message", "v3"]);
+}
+
+#[tokio::test]
+async fn replaces_a_schema_that_a_closed_client_had_buffered() {
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    let (agent, recorder) = (start_socket_agent(&cluster).await, connect_recorder(&cluster));
+    recorder.record_schema("/drive", &create_schema("v1")).unwrap();
+    assert!(recorder.close(TIMEOUT).unwrap());
+    pause_agent(&agent).await;
+    recorder.record(&Event { event_type: "scan", payload: &[7; 4 << 20], ..Event::default() }).unwrap();
+    recorder.record_schema("/drive", &create_schema("v2")).unwrap();
+    drop(recorder);
+    send_signal(&agent, Signal::CONT);
+    stop_socket_agent(agent).await;
+    assert_eq!(list_drive_entries(&cluster, start).await, ["v1", ""]);
+}
+
+#[tokio::test]
+async fn resends_a_schema_that_was_unanswered_when_the_connection_ended() {
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    let (mut agent, recorder) = (start_socket_agent(&cluster).await, connect_recorder(&cluster));
+    pause_agent(&agent).await;
+    for version in ["v1", "v2"] {
+        recorder.record_schema("/drive", &create_schema(version)).unwrap();
+        record_message(&recorder);
+    }
+    agent.kill().await.unwrap();
+    record_message(&recorder);
+    let agent = start_socket_agent(&cluster).await;
+    assert!(recorder.close(TIMEOUT).unwrap());
+    stop_socket_agent(agent).await;
+    assert_eq!(list_drive_entries(&cluster, start).await, ["v1", "v2", "message"]);
+}
