@@ -183,6 +183,12 @@ impl Service {
                 && self.can_read_entries(&status.key, common).await?
             {
                 search.needed.insert(common);
+                // Without an anchor, the entries around the fork would have no lower bound, and be listed in that window.
+                let find_anchor = move |index: &StreamIndex<'_>| index.find_last_anchor(common.last);
+                let anchor = self.store.search_stream(&status.key, find_anchor).await.map_err(ServiceError::from);
+                if let Some(anchor) = skip_unreadable(anchor)?.flatten() {
+                    search.needed.insert(SequenceRange::new(anchor.sequence, anchor.sequence));
+                }
             }
             for record in [fork.held, fork.inserted] {
                 let SequenceRange { first, last } = record.get_summary().range.sequences;

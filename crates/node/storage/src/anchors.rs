@@ -26,7 +26,7 @@ impl StreamIndex<'_> {
             if next_anchor.is_some_and(|sequence| range.last < sequence) {
                 continue;
             }
-            let find_before = |last| self.find_anchor(SequenceRange::new(0, last), Order::Descending, Timestamp::MIN);
+            let find_before = |last| self.find_last_anchor(last);
             let find_after = |first, time| {
                 self.find_anchor(SequenceRange::new(first, SequenceRange::ALL.last), Order::Ascending, time)
             };
@@ -71,6 +71,11 @@ impl StreamIndex<'_> {
             next_anchor = Some(inner[1].unwrap_or(u64::MAX));
         }
         Ok(entries)
+    }
+
+    /// Returns the last anchor up to `sequence` that retention has not deleted.
+    pub fn find_last_anchor(&self, sequence: u64) -> Result<Option<AnchorSummary>, SearchInterrupt> {
+        self.find_anchor(SequenceRange::new(0, sequence), Order::Descending, Timestamp::MIN)
     }
 
     /// Returns the blocks that date `block`, without it, in ascending order.

@@ -128,6 +128,39 @@ async fn expired_window_before_a_fork_is_not_forked() {
 }
 
 #[tokio::test]
+async fn expired_window_lists_no_entry_of_a_later_fork_after_a_crash() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let incident = Incident::record(&cluster, &[json!({"type": "stop"})]).await;
+    crate::investigation::wait_for_event_age(&cluster, "--include-system", 3).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    advance_clocks(&cluster, 40).await;
+    let mut agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    let list_anchors = "search --type cbb.anchor --include-system --newest-first --format json";
+    let start_sequence = agent.save_event(json!({"type": "start"})).await["sequence"].as_u64();
+    let range = format!("--from {} --to {}", get_shifted_time(39), get_shifted_time(41));
+    crate::harness::wait_until("the run has an anchor after its first event", async || {
+        let found = cluster.run(&format!("{list_anchors} {range}")).await.parse_json();
+        (found["events"][0]["sequence"].as_u64() > start_sequence).then_some(())
+    })
+    .await;
+    // The last common record has no anchor, and both branches start with another boot.
+    for _ in 0..3 {
+        agent.save_event(json!({"type": "drive"})).await;
+    }
+    agent.kill().await;
+    std::fs::remove_file(cluster.get_path("cart/clock.toml")).unwrap();
+    super::formats::copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
+    for directory in ["cart", "image"] {
+        record_with(&cluster, directory, "", &[json!({"type": "start"})]).await;
+    }
+    expire_old_entries(&cluster).await;
+    let selection = format!("{} --include-system", incident.selection);
+    let answer = run_query(&cluster, &selection).await;
+    assert_eq!((&answer["events"], list_reasons(&answer)), (&json!([]), vec!["cart expired".into()]));
+    assert_eq!(list_reasons(&export_and_verify(&cluster, &selection).await), ["cart expired"]);
+}
+
+#[tokio::test]
 async fn expired_entries_between_a_fork_and_a_window_do_not_make_it_expired() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
     record_with(&cluster, "cart", "", &[]).await;
