@@ -186,7 +186,7 @@ impl Session {
             let is_loaded =
                 |sequence| answer.find_events(&robot.name, sequence).iter().any(|it| it.chain() == stream.chain);
             if !answer.get_header().is_fork_absence_confirmed
-                || !sequences.get_ranges().iter().all(|range| is_loaded(range.first) && is_loaded(range.last))
+                || !sequences.get_ranges().iter().all(|range| (range.first..=range.last).all(is_loaded))
             {
                 fields.add_robot(&robot.name, Reason::ReplicasUnavailable.as_str());
             }

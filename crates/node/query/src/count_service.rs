@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::count::{CountField, Counter, MAX_ROW_COUNT, Tally};
 use crate::filter::EventFilter;
 use crate::scan::{Candidates, MAX_CONCURRENT_STREAMS, Progress, SCAN_DURATION, StreamFilter};
+use crate::scan_expiry::ScanExpiry;
 use crate::service::{Service, ServiceError, get_holding_status};
 
 /// A replica replies once its tallies have this many rows.
@@ -39,6 +40,7 @@ pub(crate) struct StreamCount {
     /// or their sequence number does not identify them.
     pub(crate) deferred: SequenceSet,
     pub(crate) unreadable: SequenceSet,
+    pub(crate) expiry: ScanExpiry,
     /// The sequences that a further request must count.
     pub(crate) remainder: SequenceSet,
 }
@@ -46,10 +48,11 @@ pub(crate) struct StreamCount {
 impl StreamCount {
     fn add_block(&mut self, candidates: Candidates, counter: &Counter, is_unique: bool) -> Result<(), ServiceError> {
         let mut matches = Vec::new();
-        candidates.visit_matches(|entry, interval| {
+        let expiry = candidates.visit_matches(|entry, interval| {
             let interval = interval.add_delay(entry.header.flags.delay);
             matches.push((entry.header.sequence, Name::from(entry.event_type), Name::from(entry.zone), interval));
         })?;
+        self.expiry = self.expiry.max(expiry);
         // Records can overlap each other.
         matches.sort_by_key(|(sequence, ..)| *sequence);
         matches.dedup_by_key(|(sequence, ..)| *sequence);
@@ -122,9 +125,10 @@ impl Service {
             && Instant::now() < context.deadline
             && context.row_count.load(Ordering::Relaxed) < MAX_REPLY_ROW_COUNT
         {
-            let Progress { blocks, rest, unreadable } =
+            let Progress { blocks, rest, unreadable, expiry } =
                 self.read_next_blocks(vec![(filter.clone(), range)], window, false).await.remove(0);
             count.remainder.remove(SequenceRange::new(range.first, rest.map_or(range.last, |rest| rest.first - 1)));
+            count.expiry = count.expiry.max(expiry);
             unreadable.into_iter().for_each(|range| count.unreadable.insert(range));
             let (counter, row_count) = (context.counter.clone(), count.tally.get_row_count());
             let add_blocks = move || {

@@ -56,6 +56,7 @@ mod response;
 mod retained_search;
 mod revocation;
 mod scan;
+mod scan_expiry;
 mod seal_proofs;
 mod search;
 mod search_coverage;

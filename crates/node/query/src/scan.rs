@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use crate::filter::EventFilter;
 use crate::messages::QuorumRead;
 use crate::revocation::Revocations;
+use crate::scan_expiry::ScanExpiry;
 use crate::service::{Service, ServiceError};
 use crate::window_search::{add_max_delay, find_proven_range};
 
@@ -209,6 +210,7 @@ pub(crate) struct StreamScan {
     pub(crate) remainder: Option<SequenceRange>,
     /// The sequences that this scan passed, and could not read.
     pub(crate) unreadable: SequenceSet,
+    pub(crate) expiry: ScanExpiry,
     pub(crate) is_forked: bool,
 }
 
@@ -250,6 +252,8 @@ pub(crate) struct Progress {
     /// What is left of the sequences after those blocks.
     pub(crate) rest: Option<SequenceRange>,
     pub(crate) unreadable: Vec<SequenceRange>,
+    /// What the index shows of tombstones in the passed sequences.
+    pub(crate) expiry: ScanExpiry,
 }
 
 impl Service {
@@ -282,10 +286,15 @@ impl Service {
             let progress = self.read_next_blocks(requests, best.narrow(window), best.is_newest_first).await;
             for (progress, scan) in progress.into_iter().zip(advanced) {
                 blocks.extend(progress.blocks);
-                scan.remainder = progress.rest;
+                (scan.remainder, scan.expiry) = (progress.rest, scan.expiry.max(progress.expiry));
                 progress.unreadable.into_iter().for_each(|range| scan.unreadable.insert(range));
             }
-            best.add(self.find_matches(blocks, best.is_newest_first).await?);
+            let (matches, expiries) = self.find_matches(blocks, best.is_newest_first).await?;
+            for (stream, expiry) in expiries {
+                let scans = scans.iter_mut().filter(|(_, scan)| scan.stream == stream);
+                scans.for_each(|(_, scan)| scan.expiry = scan.expiry.max(expiry));
+            }
+            best.add(matches);
             let full_streams = best.list_full_streams();
             for (_, scan) in scans.iter_mut().filter(|(_, scan)| !scan.is_forked) {
                 let Some(&worst) = full_streams.get(&scan.stream) else { continue };
@@ -296,8 +305,12 @@ impl Service {
         Ok((best.matches, scans.into_iter().map(|(_, scan)| scan).collect()))
     }
 
-    /// Decodes `blocks`, in jobs of about [`ROUND_BYTES`].
-    async fn find_matches(&self, blocks: Vec<Candidates>, is_newest_first: bool) -> Result<Vec<Match>, ServiceError> {
+    /// Decodes `blocks`, in jobs of about [`ROUND_BYTES`]. Returns their matches, and the streams in which retention can hide one.
+    async fn find_matches(
+        &self,
+        blocks: Vec<Candidates>,
+        is_newest_first: bool,
+    ) -> Result<(Vec<Match>, BTreeSet<(StreamKey, ScanExpiry)>), ServiceError> {
         let (mut blocks, mut jobs) = (blocks.into_iter().peekable(), Vec::new());
         while blocks.peek().is_some() {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
@@ -306,20 +319,22 @@ impl Service {
                 batch.push(candidates);
             }
             jobs.push(self.platform.run_blocking(WorkClass::Query, move || {
-                let mut matches = Vec::new();
+                let (mut matches, mut expiries) = (Vec::new(), Vec::new());
                 for candidates in batch {
                     let StreamFilter { stream, is_forked, .. } = candidates.filter;
-                    candidates.visit_matches(|entry, interval| {
+                    let expiry = candidates.visit_matches(|entry, interval| {
                         let (is_undated, sequence) =
                             (is_forked && interval.earliest == i64::MIN, entry.header.sequence);
                         let time = compute_rank(interval, is_newest_first || is_undated);
                         matches.push(Match { time, stream, sequence, is_forked, is_undated });
                     })?;
+                    expiries.extend((expiry != ScanExpiry::Absent).then_some((stream, expiry)));
                 }
-                Ok::<_, ServiceError>(matches)
+                Ok::<_, ServiceError>((matches, expiries))
             }));
         }
-        Ok(try_join_all(jobs).await?.concat())
+        let (matches, expiries): (Vec<_>, Vec<_>) = try_join_all(jobs).await?.into_iter().unzip();
+        Ok((matches.concat(), expiries.into_iter().flatten().collect()))
     }
 
     /// Returns what the index says of the stream of `stream_filter`, with all that is left to scan.
@@ -338,6 +353,7 @@ impl Service {
             held: status.ranges.iter().filter_map(|range| range.sequences.intersect(&proven_range?)).collect(),
             remainder: robot.find_remainder(&status.key).unwrap_or(proven_range),
             unreadable,
+            expiry: ScanExpiry::Absent,
             is_forked: status.is_forked,
         };
         (stream_filter, scan)
@@ -363,7 +379,8 @@ impl Service {
         let unread = progress.iter_mut().flat_map(|it| &mut it.blocks).filter(|block| block.records.is_none());
         let reads = Vec::from_iter(unread.map(|Candidates { filter, records, sequences, .. }| async move {
             if let Ok(mut page) = self.store.read_records(&filter.stream, *sequences, usize::MAX).await {
-                page.records.retain(|record| filter.filter.can_match_block(record.get_summary()));
+                page.records
+                    .retain(|record| record.is_tombstone() || filter.filter.can_match_block(record.get_summary()));
                 *records = Some(page.records);
             }
         }));
@@ -427,7 +444,9 @@ fn find_candidates(
         };
         rest = beyond.and_then(|beyond| beyond.intersect(&sequences));
     }
-    Ok(Progress { blocks, rest, unreadable: Vec::new() })
+    let passed = SequenceSet::from_iter([sequences]).subtract(&rest.into_iter().collect());
+    let expiry = passed.get_ranges().first().map(|passed| ScanExpiry::from_tombstones(index, *passed, filter));
+    Ok(Progress { blocks, rest, unreadable: Vec::new(), expiry: expiry.transpose()?.unwrap_or_default() })
 }
 
 /// Returns the bounds of the first and the last entry of `block`, from the anchors around it.
@@ -459,8 +478,12 @@ impl Candidates {
     }
 
     /// Calls `visit` with each match and the bounds of its entry, record by record. It decompresses payloads
-    /// only for a condition on them.
-    pub(crate) fn visit_matches(self, mut visit: impl FnMut(&Entry<'_>, Interval)) -> Result<(), ServiceError> {
+    /// only for a condition on them. Returns whether retention can have deleted a match.
+    pub(crate) fn visit_matches(self, mut visit: impl FnMut(&Entry<'_>, Interval)) -> Result<ScanExpiry, ServiceError> {
+        // A read from the archive can be later than the search of the index.
+        let has_tombstone = self.records.iter().flatten().any(StoredRecord::is_tombstone);
+        let mut expiry =
+            if has_tombstone { ScanExpiry::from_times(self.times, &self.filter) } else { ScanExpiry::Absent };
         let (StreamFilter { filter, window, .. }, mut decoded) = (&self.filter, DecodedSegment::default());
         for record in self.records.iter().flatten().filter(|record| !record.is_tombstone()) {
             let segment = Segment::parse(record.segment.clone())?;
@@ -477,14 +500,19 @@ impl Candidates {
                     continue;
                 }
                 let interval = self.estimate_time(record.get_summary(), header.boot, header.monotonic_time);
-                if interval.add_delay(header.flags.delay).overlaps(*window)
-                    && filter.matches_payload(entry.payload.get_bytes().unwrap_or_default())
-                {
+                let (event_interval, payload) = (interval.add_delay(header.flags.delay), entry.payload.get_bytes());
+                if !event_interval.overlaps(*window) {
+                    continue;
+                }
+                if filter.needs_payload() && payload.is_none() {
+                    expiry = expiry.max(ScanExpiry::from_times([event_interval; 2], &self.filter));
+                }
+                if filter.matches_payload(payload.unwrap_or_default()) {
                     visit(&entry, interval);
                 }
             }
         }
-        Ok(())
+        Ok(expiry)
     }
 
     /// Returns bounds that contain the interval which a query gives the entry.

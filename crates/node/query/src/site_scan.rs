@@ -15,6 +15,7 @@ use crate::count::{CountField, CountTable};
 use crate::count_service::{CountMatches, CountedStream};
 use crate::filter::EventFilter;
 use crate::scan::{BestMatches, Scan, ScannedRobot, StreamScan};
+use crate::scan_expiry::ScanExpiry;
 use crate::search::{Search, SearchOutput};
 use crate::session::Session;
 
@@ -38,6 +39,8 @@ pub(crate) struct ScanOutcome {
     tallied: StreamSequences,
     /// By robot name: why matches may be missing.
     pub(crate) reasons: BTreeMap<String, Reason>,
+    /// By group index and robot: the deletions that its scan met.
+    expiries: BTreeMap<(usize, RobotId), ScanExpiry>,
     pub(crate) is_timed_out: bool,
     /// One element per group: the scanned part, from 0 to 1.
     fractions: Vec<f64>,
@@ -81,6 +84,7 @@ impl Session {
             deferred: StreamSequences::new(),
             tallied: StreamSequences::new(),
             reasons: BTreeMap::new(),
+            expiries: BTreeMap::new(),
             is_timed_out: false,
             fractions: vec![0.0; groups.len()],
         };
@@ -132,7 +136,29 @@ impl SiteScan<'_> {
     async fn run_group(&self, group: &Group<'_>) -> Result<(), QueryError> {
         // Entries that arrive between the two steps must not count as covered without being scanned.
         self.assess_coverage(group).await?;
-        self.scan_group(group).await
+        self.scan_group(group).await?;
+        self.name_expired_robots(group).await
+    }
+
+    fn note_expiry(&self, group: &Group<'_>, robot: RobotId, expiry: ScanExpiry) {
+        if expiry != ScanExpiry::Absent {
+            let expiries = &mut self.outcome.lock().expiries;
+            expiries.entry((group.index, robot)).and_modify(|known| *known = expiry.max(*known)).or_insert(expiry);
+        }
+    }
+
+    /// Names each robot of `group` whose matches a retention pass can have deleted since its coverage was evaluated.
+    async fn name_expired_robots(&self, group: &Group<'_>) -> Result<(), QueryError> {
+        let mut robots = BTreeMap::new();
+        for (&id, robot) in &group.robots {
+            let expiry = self.outcome.lock().expiries.remove(&(group.index, id));
+            match expiry.filter(|_| self.get_reason(robot).is_none_or(|reason| reason == Reason::NotSealed)) {
+                Some(ScanExpiry::Certain) => self.add_reason(&robot.name, Reason::Expired),
+                Some(ScanExpiry::Possible) => drop(robots.insert(id, robot.clone())),
+                Some(ScanExpiry::Absent) | None => {}
+            }
+        }
+        self.assess_coverage(&Group { robots, filter: group.filter.clone(), ..*group }).await
     }
 
     async fn scan_group(&self, group: &Group<'_>) -> Result<(), QueryError> {
@@ -197,6 +223,7 @@ impl SiteScan<'_> {
         let (quorum, mut replies) = (self.session.shards.read_quorum(group.shard, request).await?, Vec::new());
         for (node, (matches, streams)) in quorum.replies {
             self.outcome.lock().best.add(matches);
+            streams.iter().for_each(|scan| self.note_expiry(group, scan.stream.robot, scan.expiry));
             replies.push((node, streams));
         }
         let views = group_by_robot(&replies);
@@ -253,6 +280,7 @@ impl SiteScan<'_> {
                     break;
                 };
                 for (CountedStream { stream, sequences, .. }, count) in request.streams.into_iter().zip(counts) {
+                    self.note_expiry(group, stream.robot, count.expiry);
                     let (robot, outcome) = (&group.robots[&stream.robot].name, &mut *self.outcome.lock());
                     outcome.counts.add_tally(fields, &group.site.name, robot, count.tally)?;
                     let counted = sequences.subtract(&count.remainder).subtract(&count.unreadable);

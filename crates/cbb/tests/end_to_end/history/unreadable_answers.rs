@@ -62,3 +62,48 @@ async fn archive_outage_gives_no_pending_citation_and_no_silently_shorter_search
         assert_eq!(statuses, vec![expected_status; events.len()]);
     }
 }
+
+#[tokio::test]
+async fn search_during_a_pass_has_every_match_or_names_the_robot() {
+    let settings = format!("{DIRECTORY_ARCHIVE}injected_read_delay_ms = 100\n[storage]\ncold_cache_mib = 1\n");
+    for (rule, condition) in [("--type camera", "--text frame"), ("--other-types", "--type camera")] {
+        let cluster = start_with_robots(&settings, &["cart"]).await;
+        let (start, mut agent) = (Timestamp::now(), crate::robot_session::RunningAgent::start(&cluster, "cart", ""));
+        for _ in 0..20 {
+            for event in &create_events("camera")[..20] {
+                let payload = format!("frame{}", event["payload_base64"].as_str().unwrap());
+                agent.send_request(json!({"type": "camera", "payload": payload})).await;
+            }
+            agent.save_event(json!({"type": "tick"})).await;
+        }
+        agent.finish().await;
+        let selection = close_window(&cluster, start, &["cart"]).await;
+        wait_until_logged(&cluster, &selection).await;
+        archive_everything(&cluster).await;
+        advance_clocks(&cluster, 2).await;
+        cluster.run(&format!("retention set {rule} --max-age 1d")).await.assert_success();
+        let search = async |output: &str| {
+            let found =
+                cluster.run(&format!("search {selection} {condition} {output} --format json")).await.parse_json();
+            let match_count =
+                found["total_count"].as_u64().unwrap_or(found["event_sites"].as_array().unwrap().len() as u64);
+            (match_count, found["incomplete"] == true)
+        };
+        wait_until("the count is complete", async || (search("--count").await == (400, false)).then_some(())).await;
+        let has_pass_ended = std::cell::Cell::new(false);
+        let repeat_search = async |output| {
+            while !has_pass_ended.get() {
+                let (match_count, is_incomplete) = search(output).await;
+                assert!(match_count == 400 || is_incomplete, "{condition} {output} has {match_count} matches");
+            }
+        };
+        let apply_retention = async {
+            cluster.run("retention apply").await.assert_success();
+            has_pass_ended.set(true);
+        };
+        let searches = ["--count", "--count", "--limit 1000"].map(repeat_search);
+        tokio::join!(futures::future::join_all(searches), apply_retention);
+        let (match_count, is_incomplete) = search("--count").await;
+        assert!(match_count < 400 && is_incomplete, "{condition} has {match_count} matches after the pass");
+    }
+}
