@@ -154,10 +154,9 @@ async fn expired_window_lists_no_entry_of_a_later_fork_after_a_crash() {
         record_with(&cluster, directory, "", &[json!({"type": "start"})]).await;
     }
     expire_old_entries(&cluster).await;
-    let selection = format!("{} --include-system", incident.selection);
-    let answer = run_query(&cluster, &selection).await;
+    let answer = run_query(&cluster, &incident.selection).await;
     assert_eq!((&answer["events"], list_reasons(&answer)), (&json!([]), vec!["cart expired".into()]));
-    assert_eq!(list_reasons(&export_and_verify(&cluster, &selection).await), ["cart expired"]);
+    assert_eq!(list_reasons(&export_and_verify(&cluster, &incident.selection).await), ["cart expired"]);
 }
 
 #[tokio::test]
