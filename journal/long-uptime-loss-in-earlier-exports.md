@@ -10,6 +10,9 @@
 enrolled after the window is not read for such a loss either. A forked stream, and a record that is not readable locally, count as before.
 The robot's declaration is unchanged, so no wall clock decides coverage.
 
+**Open.** Once the declaring record is archived, which takes over an hour, the export needs it again. Reading the archive inside the index lookup
+would let a slow object delay a whole shard (`known_issue_earlier_export_has_an_archived_loss_since_a_reboot`).
+
 **Cost.** A replica decodes each record of a later boot whose type's bound reaches the window. The query loaded those anyway.
 
 **Test.** `earlier_window_is_exported_in_a_witness_outage_after_a_relay_starts_on_a_long_uptime` stands for the deleted assertion. It

@@ -138,7 +138,10 @@ impl<'a> Locator<'a> {
         let mut latest: BTreeMap<Option<&str>, (Interval, ChainId, u64, Pose)> = BTreeMap::new();
         let (mut last_hole_end, mut newest_times) = (None, BTreeMap::new());
         let window = self.header.selection.window();
-        for branch in self.robot.branches.iter().filter(|branch| !self.robot.is_superseded_tail(branch, window)) {
+        let is_current = |branch: &&Branch| {
+            !self.robot.is_superseded_tail(branch, window) && !self.robot.has_successor_before(branch, window)
+        };
+        for branch in self.robot.branches.iter().filter(is_current) {
             let (mut poses, mut hole_end) = (BTreeMap::new(), None);
             let times = branch.timeline.times.iter().map(|time| time.interval);
             for (index, time) in times.take_while(|it| it.is_before(window)).enumerate() {
@@ -162,15 +165,12 @@ impl<'a> Locator<'a> {
             let stated_end =
                 self.robot.iter_stated_discontinuities(branch.chain).filter_map(|it| it.last_sequence).max();
             poses.retain(|_, (_, _, sequence, _)| Some(*sequence) >= stated_end);
-            if self.robot.has_successor_before(branch, window) {
-                continue;
-            }
             for (vehicle, found) in poses {
                 let known = latest.entry(vehicle).or_insert(found);
                 *known = if known.0 <= found.0 { found } else { *known };
             }
         }
-        // A pose that a loss has invalidated still replaces those of earlier chains.
+        // A pose that a loss has invalidated still replaces those of other branches.
         latest.retain(|vehicle, (time, ..)| Some(*time) >= last_hole_end && *time >= newest_times[vehicle]);
         let describe = |(vehicle, (_, chain, sequence, pose)): (Option<&str>, _)| LastPose {
             robot: self.robot.record.name.clone(),

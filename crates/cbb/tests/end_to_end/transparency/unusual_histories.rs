@@ -185,6 +185,39 @@ async fn earlier_window_is_exported_in_a_witness_outage_after_a_relay_starts_on_
 }
 
 #[tokio::test]
+#[should_panic(expected = "the export needs the archived loss")]
+async fn known_issue_earlier_export_has_an_archived_loss_since_a_reboot() {
+    let cluster = TestCluster::start_with(3, "[archive]\ndirectory = '../..'\n").await;
+    enroll_robot(&cluster, "cart").await;
+    run_relay(&cluster).await;
+    let selection = close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    // The window's block and the next anchor are archived apart from the loss.
+    for _ in 0..2 {
+        save_events_for(&mut agent, "tick", SignedDuration::from_secs(3)).await;
+        cluster.run("archive run --all").await.assert_success();
+    }
+    agent.finish().await;
+    replace_stored_clock_id(&cluster);
+    run_relay(&cluster).await;
+    let answer = run_query(&cluster, &format!("{} --include-system", select_since(Timestamp::now()))).await;
+    let overflow = list_events(&answer).into_iter().rfind(|event| event["type"] == "cbb.overflow").unwrap();
+    // A replica can keep its local copy for a while. Once the issue is fixed, this times out.
+    wait_until("an export has the loss", async || {
+        let ranges = export_once(&cluster, &selection).await["ranges"].take();
+        cluster.run("archive run --all").await.assert_success();
+        ranges
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["last_sequence"].as_u64() >= overflow["sequence"].as_u64())
+            .then_some(())
+    })
+    .await;
+    panic!("the export needs the archived loss");
+}
+
+#[tokio::test]
 async fn earlier_window_verifies_after_a_witness_gets_a_new_key_under_its_name() {
     let cluster = TestCluster::start().await;
     let mut witness = start_witness(&cluster, "insurer").await;

@@ -187,6 +187,23 @@ fn new_chain_before_the_window_ends_the_last_pose() {
 }
 
 #[test]
+fn last_pose_of_an_unanchored_chain_replaces_that_of_an_earlier_chain() {
+    let mut robot = Robot::start("cart");
+    robot.anchor(at(100));
+    let mut successor = robot.restart_chain(at(2000));
+    record_reports(&mut robot, &[(1000, None, Some(1))], &[]);
+    robot.shut_down(at(1500));
+    record_reports(&mut successor, &[(2100, None, Some(50))], &[]);
+    successor.shut_down(at(3500));
+    successor.boot(at(5000));
+    successor.anchor(at(5100));
+    successor.anchor(at(30_000));
+    robot.add_chain(successor, at(5100));
+    let answer = evaluate_all(&[robot], select(10_000, 14_000));
+    assert_eq!(Vec::from_iter(answer.get_summary().last_poses.iter().map(|it| it.pose.x_mm)), [50_000]);
+}
+
+#[test]
 fn answer_has_no_last_pose_that_an_unloaded_entry_can_have_replaced() {
     for (is_loaded, expected) in [(true, &[("acme/1", 3000), ("acme/2", 50_000)][..]), (false, &[("acme/2", 50_000)])] {
         let bridge = create_robot("bridge", |robot| {
