@@ -161,9 +161,9 @@ async fn earlier_window_is_exported_in_a_witness_outage_after_a_relay_starts_on_
         run_relay(&cluster).await;
         let selection = close_window(&cluster, Timestamp::now(), &["cart"]).await;
         let selections = ["", "--zone dock"].map(|area| format!("{selection} {area}"));
-        let mut agent = RunningAgent::start(&cluster, "cart", "");
-        save_events_for(&mut agent, "tick", SignedDuration::from_secs(3)).await;
-        agent.finish().await;
+        let end = Timestamp::now() + SignedDuration::from_secs(2);
+        wait_until("an enrolment is certainly later", async || (Timestamp::now() > end).then_some(())).await;
+        close_window(&cluster, end, &["cart"]).await;
         let whole_chain = select_since(Timestamp::now());
         export_until(&cluster, &whole_chain, "before.cbb", "witnessed_before").await;
         witness.kill().await.unwrap();
@@ -179,6 +179,7 @@ async fn earlier_window_is_exported_in_a_witness_outage_after_a_relay_starts_on_
         for selection in &selections {
             assert_eq!(export_once(&cluster, selection).await["covered"], json!(["cart"]), "{selection}");
         }
+        close_window(&cluster, downtime, &["cart"]).await;
         let answer = run_query(&cluster, &format!("--site plant --from {downtime} --to {downtime}")).await;
         assert_eq!(list_reasons(&answer), ["cart overflow"], "is_enrolled_again={is_enrolled_again}");
     }

@@ -1,7 +1,7 @@
 //! Which entries date an event or a declared loss.
 
 use cbb_causality::RelationKind;
-use cbb_evidence::{DecodeOptions, Interval, Reason, RobotEvidence, assemble, decode_robot};
+use cbb_evidence::{DecodeOptions, Interval, Placement, Reason, RobotEvidence, assemble, decode_robot};
 use cbb_format::system::SystemEvent;
 use cbb_format::{EntryDelay, FindingKind};
 
@@ -242,4 +242,24 @@ fn alignment_raises_the_receipts_of_a_trunk_that_joins_the_run_of_an_unlogged_br
     let get_latest = |name| answer.events().find(|event| event.event_type() == name).unwrap().interval().latest;
     assert!(get_latest("logged") >= at(29_000));
     assert!(get_latest("trunk") >= at(29_000));
+}
+
+#[test]
+#[should_panic(expected = "the retained value has no finding")]
+fn known_issue_retained_value_is_unconfirmed_after_a_hole_before_an_arrival() {
+    let mut robot = Robot::start("cart");
+    for time in [9000, 11_000] {
+        robot.record(at(time), Input { is_retained: true, ..Input::new("limit") });
+        robot.anchor(at(time + 100));
+    }
+    robot.segments.pop();
+    [11_500, 15_000].into_iter().for_each(|time| robot.anchor(at(time)));
+    let placement = robot.record.placements[0].clone();
+    robot.record.placements = vec![
+        Placement { site: "south".into(), to: Some(at(12_000)), ..placement },
+        Placement { from: at(12_000), ..placement },
+    ];
+    let answer = evaluate_all(&[robot], select(10_000, 14_000));
+    assert_eq!(answer.get_summary().covered, ["cart"]);
+    assert!(!answer.get_summary().findings.is_empty(), "the retained value has no finding");
 }
