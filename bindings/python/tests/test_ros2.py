@@ -592,6 +592,48 @@ def test_stall_before_a_crash_is_declared(fleet: Fleet, node: Any) -> None:
     wait_until("it is declared", lambda: query_instant(fleet, node, instant).incomplete)
 
 
+def list_reasons_of_undiscovered_publisher(fleet: Fleet, node: Any, is_crash: bool) -> list[str]:
+    """Return the reasons for a message whose publisher is listed only after the node's stop."""
+    agent_socket, listing_path = fleet.start_agent("cart")[1], fleet.directory / "listing"
+    arguments = ("--socket", agent_socket, "/map", "/stop")
+    node.create_publisher(String, "/map", LATCHED).publish(String(data="hall"))
+    script = DELAYED_DISCOVERY_NODE.format(path=str(listing_path))
+    recorder = fleet.start_process(sys.executable, "-c", script, *arguments)
+    wait_for_texts_in_force(fleet, node, ["hall"])
+    # No span of the node's start may include the message.
+    time.sleep(DISCOVERY_SECONDS)
+    node.create_publisher(String, "/stop", 10).publish(String(data="pressed"))
+    instant = datetime.now(UTC)
+    if is_crash:
+        time.sleep(2)  # The node's last request must follow the message.
+    recorder.send_signal(signal.SIGKILL if is_crash else signal.SIGTERM)
+    time.sleep(0.5)
+    listing_path.touch()
+    assert recorder.wait(60) == (-signal.SIGKILL if is_crash else 0)
+    return [span["reason"] for span in query_instant(fleet, node, instant).incomplete]
+
+
+DELAYED_DISCOVERY_NODE = """
+import os, sys
+from rclpy.node import Node
+from cbb.ros2.recorder_node import main
+list_endpoints = Node.get_publishers_info_by_topic
+Node.get_publishers_info_by_topic = lambda node, topic: (
+    list_endpoints(node, topic) if topic != "/stop" or os.path.exists({path!r}) else []
+)
+sys.exit(main())
+"""
+
+
+def test_stop_awaits_the_discovery_of_a_publisher(fleet: Fleet, node: Any) -> None:
+    assert "overflow" in list_reasons_of_undiscovered_publisher(fleet, node, is_crash=False)
+
+
+@pytest.mark.xfail(reason="the span of a crash starts at the last request", raises=AssertionError)
+def test_known_issue_crash_hides_an_undiscovered_publisher(fleet: Fleet, node: Any) -> None:
+    assert "overflow" in list_reasons_of_undiscovered_publisher(fleet, node, is_crash=True)
+
+
 def test_restart_with_another_topic_is_declared(fleet: Fleet, node: Any) -> None:
     node.create_publisher(String, "/map", LATCHED).publish(String(data="hall"))
     recorder = start_recorder(fleet, "/map")
@@ -760,7 +802,7 @@ def test_listed_publishers_of_each_offer_cause_no_loss(node: Any) -> None:
     recorder.report_dropped_events.assert_not_called()
 
 
-@pytest.mark.parametrize(("qos", "expected"), [(QoSProfile(depth=1), 97), (BEST_EFFORT, -3)])
+@pytest.mark.parametrize(("qos", "expected"), [(QoSProfile(depth=1), 97), (BEST_EFFORT, -4)])
 def test_late_first_message_of_a_reliable_publisher_declares_a_short_span(
     monkeypatch: pytest.MonkeyPatch, qos: Any, expected: float
 ) -> None:
@@ -772,7 +814,7 @@ def test_late_first_message_of_a_reliable_publisher_declares_a_short_span(
         checker.update_publishers({b"publisher": mock.Mock(qos_profile=qos)})
     info = {"publication_sequence_number": 2, "received_timestamp": 1, "source_timestamp": 1}
     checker.check_message(b"publisher", info, 100, False)
-    assert [call.args[1] for call in report_loss.call_args_list] == [-3, expected]
+    assert [call.args[1] for call in report_loss.call_args_list] == [-4, expected]
 
 
 def test_stall_includes_the_discovery_that_it_interrupted(node: Any) -> None:

@@ -8,8 +8,9 @@ from typing import Any, NamedTuple
 
 from cbb.ros2.publishers import Offer, get_offer
 
-# How long a publisher may have published before the graph lists it.
-DISCOVERY_SECONDS = 3.0
+# How long a publisher may have published before the graph lists it. Fast DDS announces a
+# participant every 3 s.
+DISCOVERY_SECONDS = 4.0
 # How long a new publisher has to show, by the number of its first message, that none was missed.
 FIRST_MESSAGE_TIMEOUT_SECONDS = 1.5
 # A killed or unreachable publisher leaves the graph within this time. Fast DDS takes 20 s.

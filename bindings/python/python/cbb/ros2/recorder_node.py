@@ -188,7 +188,14 @@ def main() -> int:
         )
         while not stop_requested.is_set():
             executor.spin_once()
-        topic_recorder.close()
-        recorder.close_input()
+        topic_recorder.check_recorder()
+        try:
+            # A restart is incomplete from here. Earlier messages can have an unlisted publisher.
+            recorder.close_input()
+            deadline = time.monotonic() + DISCOVERY_SECONDS
+            while time.monotonic() < deadline:
+                executor.spin_once()
+        finally:
+            topic_recorder.close()
     rclpy.try_shutdown()
     return 0
