@@ -663,8 +663,9 @@ impl ChainWriter {
         refusals.last_monotonic_time = now;
         self.refused_event_count = self.refused_event_count.saturating_add(count);
         if now.saturating_sub(age_ns) < self.head.monotonic_time {
-            let is_durable =
-                contains_times(&self.durable_declared_times, now.saturating_sub(age_ns), self.head.monotonic_time);
+            // The declared times have none from before the clock's start.
+            let is_durable = age_ns <= now
+                && contains_times(&self.durable_declared_times, now.saturating_sub(age_ns), self.head.monotonic_time);
             self.backdated_loss_count += u64::from(!is_durable);
             // Only markers precede the entries of refusals.
             let marker_count = if self.is_recovery_pending { 2 } else { u64::from(self.is_zone_unconfirmed) };

@@ -121,6 +121,17 @@ async fn late_event_needs_a_flush_only_outside_a_durable_declaration() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn report_of_a_loss_before_the_start_of_the_clock_always_needs_a_flush() {
+    let (_machine, robot) = start_in_aisle().await;
+    let uptime = Duration::from_nanos(robot.get_monotonic_time());
+    for (age, expected_count) in [(2 * uptime, 1), (3 * uptime, 2), (uptime / 2, 2)] {
+        robot.report_dropped_events(1, age);
+        assert_eq!(robot.get_backdated_loss_count(), expected_count, "age={age:?}");
+        robot.flush().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "no overflow")]
 async fn known_issue_power_cut_loses_a_declaration_that_was_not_flushed() {
     let cluster = FakeCluster::start().await;
