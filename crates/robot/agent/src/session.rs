@@ -28,6 +28,8 @@ const MAX_LOSS_FLUSH_DELAY: Duration = Duration::from_millis(100);
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// With this many bytes of responses, further input waits for that sync too.
 const MAX_DEFERRED_RESPONSE_BYTES: usize = 4 << 20;
+/// This many waiting commands in a row can have filled the client's socket, although no event says `queued`.
+const CONGESTED_COMMAND_COUNT: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
 enum RequestError {
@@ -71,6 +73,8 @@ impl Session {
             is_spool_stalled: false,
             is_loss_file_stalled: false,
             backlog_time: None,
+            waiting_commands: None,
+            execution_time: 0,
         };
         let buffer = vec![0; READ_BUFFER_BYTES];
         Self {
@@ -142,6 +146,7 @@ impl Session {
         if let Some((mut input, arrival)) = chunk.as_ref().ok().copied().flatten().or(line_end) {
             while let Some(line) = self.splitter.read_line(&mut input) {
                 let result = self.executor.execute_line(line, self.line_arrival.take().unwrap_or(arrival)).await;
+                self.executor.execution_time = self.executor.robot.get_monotonic_time();
                 let response = result.unwrap_or_else(|error| Response::Error {
                     overflow: matches!(&error, RequestError::Record(error) if error.is_overflow()),
                     error: error.to_string(),
@@ -157,7 +162,8 @@ impl Session {
 
     /// Declares what a client that ended without reading its responses may have had in its own queue.
     pub(crate) fn report_client_backlog(&self) {
-        if let Some(time) = self.executor.backlog_time {
+        let commands = self.executor.waiting_commands.filter(|&(count, _)| count >= CONGESTED_COMMAND_COUNT);
+        if let Some(time) = self.executor.backlog_time.or(commands.map(|(_, time)| time)) {
             self.executor.robot.report_loss_since(time);
         }
     }
@@ -192,6 +198,10 @@ struct RequestExecutor {
     is_loss_file_stalled: bool,
     /// The monotonic time of the last event, if the client can have queued further ones.
     backlog_time: Option<u64>,
+    /// The number of last requests that are commands and waited behind another request, and the arrival of the first.
+    waiting_commands: Option<(usize, u64)>,
+    /// The monotonic time at which the last request had been executed.
+    execution_time: u64,
 }
 
 impl RequestExecutor {
@@ -207,6 +217,8 @@ impl RequestExecutor {
             watchdog.add_request(arrival.earliest);
         }
         if request.has_command && request.event_type.is_none() {
+            let (count, time) = self.waiting_commands.unwrap_or((0, arrival.earliest));
+            self.waiting_commands = (arrival.latest < self.execution_time).then_some((count + 1, time));
             let mut command = serde_json::from_slice(line.bytes)?;
             let mut reopened = false;
             match &mut command {
@@ -231,12 +243,14 @@ impl RequestExecutor {
                     let delay_ns = self.robot.get_monotonic_time().saturating_sub(arrival.earliest);
                     *age_ms = age_ms.saturating_add(delay_ns.div_ceil(1_000_000));
                 }
-                Command::Flush {} => self.backlog_time = None,
+                // A flush that waited behind other requests can have events behind it in the client's buffer.
+                Command::Flush {} if arrival.earliest >= self.execution_time => self.backlog_time = None,
                 _ => {}
             }
             return Ok(Response::Status { status: execute_command(&self.robot, command).await?.into(), reopened });
         }
         let event_time = Duration::from_nanos(arrival.earliest).saturating_sub(request.age);
+        self.waiting_commands = None;
         self.backlog_time = request.queued.then_some(event_time.as_nanos() as u64);
         self.wait_for_spool().await;
         self.record_event(request, arrival)

@@ -150,3 +150,38 @@ async fn known_issue_full_spool_answers_before_its_declaration_is_durable() {
     }
     fixture.assert_declaration_is_durable(false).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn declares_the_buffer_of_an_ended_client_behind_waiting_commands() {
+    let [event, queued_event, flush] =
+        [json!({"type": "brake"}), json!({"type": "brake", "queued": true}), json!({"command": "flush"})]
+            .map(|it| format!("{it}\n"));
+    // Each write follows the responses to the previous one.
+    for (writes, is_declared) in [
+        (vec![queued_event.clone() + &flush], true),
+        (vec![event.clone() + &flush.repeat(40)], true),
+        (vec![event.clone() + &flush], false),
+        (vec![queued_event.clone() + &flush, flush.clone()], false),
+        (vec![flush.repeat(40) + &event], false),
+        (vec![flush.clone(); 40], false),
+    ] {
+        let Fixture { robot, stream, mut writer, mut session, mut jobs, _directory } =
+            Fixture::start(RobotOptions::default());
+        let check_declaration = async {
+            for lines in &writes {
+                assert_eq!(stream.find_loss_start(), None);
+                writer.write_all(lines.as_bytes()).unwrap();
+                assert!(session.handle_input(&mut Vec::new()).await.unwrap());
+            }
+            robot.flush().await.unwrap();
+            let count = robot.get_status().overflow_entry_count;
+            session.report_client_backlog();
+            robot.flush().await.unwrap();
+            assert_eq!(robot.get_status().overflow_entry_count > count, is_declared, "{writes:?}");
+        };
+        tokio::select! {
+            () = run_jobs(&mut jobs) => unreachable!("the robot keeps the queue open"),
+            () = check_declaration => {}
+        }
+    }
+}
