@@ -21,6 +21,12 @@ pub fn validate_name(field: &str, name: &str) -> Result<(), CommandError> {
     Err(CommandError::invalid(field, format!("{name:?} {reason}")))
 }
 
+/// Returns `suffix` after the recorder's prefix, truncated to a valid name.
+pub(crate) fn format_recorder_name(suffix: &str) -> String {
+    let name = format!("{}{suffix}", crate::RECORDER_NAME_PREFIX);
+    name[..name.floor_char_boundary(MAX_NAME_BYTES)].trim_end().to_owned()
+}
+
 /// Checks that `length` does not exceed `limit`.
 pub(crate) fn validate_length(field: &str, length: usize, limit: usize) -> Result<(), CommandError> {
     if length > limit {

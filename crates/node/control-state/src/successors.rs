@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use cbb_format::RobotId;
 
 use crate::fixed_locations::merge_locations;
+use crate::names::format_recorder_name;
 use crate::robots::REPLACEMENT_REASON;
 use crate::superseded::create_key_command;
 use crate::*;
@@ -57,7 +58,7 @@ impl ControlState {
             for site in BTreeSet::from_iter(old_sites.iter().map(|it| it.site)) {
                 // The users of `site` may not read the name, the reason or the author of `hold`.
                 commands.push(Command::Hold(HoldCommand::Create(Box::new(Hold {
-                    name: format!("{RECORDER_NAME_PREFIX}restore-{}-{}", robot.id, commands.len()),
+                    name: format_recorder_name(&format!("restore-{}-{}", robot.id, commands.len())),
                     selection: HoldSelection { site, from, to, robots: vec![robot.name.clone()], ..Default::default() },
                     reason: "a hold of another site kept these events until their site was recovered".to_owned(),
                     created_by: "cbb".to_owned(),
@@ -145,8 +146,7 @@ impl ControlState {
 impl Robot {
     /// Returns the name under which answers report this robot if a restore cannot recover it.
     pub fn format_placeholder_name(&self) -> String {
-        let name = format!("{RECORDER_NAME_PREFIX}unrecovered-{}.{}", self.id, self.name);
-        name[..name.floor_char_boundary(MAX_NAME_BYTES)].trim_end().to_owned()
+        format_recorder_name(&format!("unrecovered-{}.{}", self.id, self.name))
     }
 
     /// Starts the robot's service no later than `enrolled_at`, and adds `chains` in the order of their registration.

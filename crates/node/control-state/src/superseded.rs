@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use cbb_format::{Finding, NodeId, RobotId, SiteId};
 
+use crate::names::format_recorder_name;
 use crate::*;
 
 /// How often [`ControlState::list_recovery_commands`] is applied: robots need their sites, and findings their robots.
@@ -61,13 +62,24 @@ impl ControlState {
             let changes = self.retention.rules.list_extensions(&superseded.retention.rules).into_iter();
             commands.extend(changes.map(|change| Command::Retention(RetentionCommand::ChangeRules(change))));
         }
-        for hold in superseded.holds.iter().filter(|hold| self.holds.get(&hold.name).is_none()) {
-            if let Some(site) = self.find_same_site(superseded, hold.selection.site) {
-                let hold = Hold { selection: HoldSelection { site, ..hold.selection.clone() }, ..Hold::clone(hold) };
-                commands.push(Command::Hold(HoldCommand::Create(Box::new(hold))));
+        commands.extend(superseded.holds.iter().filter_map(|hold| self.create_hold_command(superseded, hold)));
+        commands
+    }
+
+    /// Returns the command that adds `old`, under a derived name if another hold has taken its own.
+    fn create_hold_command(&self, superseded: &Self, old: &Hold) -> Option<Command> {
+        let site = self.find_same_site(superseded, old.selection.site)?;
+        let mut hold = Hold { selection: HoldSelection { site, ..old.selection.clone() }, ..old.clone() };
+        if let Some(known) = self.holds.get(&old.name) {
+            let is_released_earlier = known.released_at.is_some_and(|time| time < old.created_at);
+            let is_same =
+                known.selection == hold.selection && (known.created_at == old.created_at || !is_released_earlier);
+            hold.name = format_recorder_name(&format!("restore-{}.{}", old.created_at, old.name));
+            if is_same || self.holds.get(&hold.name).is_some() {
+                return None;
             }
         }
-        commands
+        Some(Command::Hold(HoldCommand::Create(Box::new(hold))))
     }
 
     /// Returns the commands that make shards read from the replica sets in which `node` stored their robots in

@@ -242,3 +242,36 @@ fn robot_without_a_successor_gets_a_placeholder_in_its_site() {
         assert_eq!((&placeholder.site_history, placeholder.retired_at), (&old_robot.site_history, retired_at));
     }
 }
+
+#[test]
+fn hold_whose_name_was_reused_is_recovered_under_another_name() {
+    let create_hold = |state: &mut ControlState, site, from, created_at| {
+        let selection = HoldSelection { site, from, to: 9, ..Default::default() };
+        let (name, reason, created_by) = ("claim".to_owned(), String::new(), String::new());
+        let hold = Hold { name, selection, reason, created_by, created_at, released_at: None };
+        state.apply(Command::Hold(HoldCommand::Create(Box::new(hold)))).unwrap();
+    };
+    let copy = ("cbb.restore-20.claim", 1);
+    for (from, created_at, released_at, expected_holds) in [
+        (5, 10, None, &[copy, ("claim", 5)][..]),
+        (5, 30, Some(40), &[copy]),
+        (1, 10, Some(15), &[copy]),
+        // The same hold, and a repetition of it.
+        (1, 20, Some(19), &[]),
+        (1, 30, None, &[("claim", 1)]),
+        (1, 30, Some(40), &[]),
+    ] {
+        let mut old = create_state(3, 3);
+        let site = populate_site(&mut old, 0);
+        let mut state = restore_backup(&old);
+        create_hold(&mut old, site, 1, 20);
+        create_hold(&mut state, site, from, created_at);
+        if let Some(time) = released_at {
+            state.apply(Command::Hold(HoldCommand::Release { name: "claim".into(), time })).unwrap();
+        }
+        recover_changes(&mut state, &old);
+        let holds = state.holds.iter().filter(|hold| hold.released_at.is_none());
+        let holds = Vec::from_iter(holds.map(|hold| (hold.name.as_str(), hold.selection.from)));
+        assert_eq!(holds, expected_holds, "from={from} created_at={created_at} released_at={released_at:?}");
+    }
+}
