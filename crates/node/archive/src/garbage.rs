@@ -26,6 +26,8 @@ pub(crate) struct ObjectUsage {
     pub replaced: BTreeSet<u64>,
     /// The objects with an extent that is not.
     pub needed: BTreeSet<u64>,
+    /// The private objects with an extent of a robot that a split has taken to other nodes.
+    pub departed: BTreeSet<u64>,
     /// The other extents of the objects in which higher generations cover an extent. The index lacks
     /// those that duplicate another primary's, so they are identified by their sequences.
     pub remainders: BTreeMap<StreamKey, SequenceSet>,
@@ -95,12 +97,17 @@ impl Context {
         let (mut extents, mut replaced, losses) = (Vec::new(), BTreeSet::new(), self.list_losses());
         let (mut remainders, mut undeclared) = (BTreeMap::<_, SequenceSet>::new(), BTreeMap::new());
         let mut has_lost_entry = listings.iter().any(|(_, names)| EntryName::has_gap(names));
+        let robots = BTreeSet::from_iter(self.cluster.list_shards().into_iter().flat_map(|shard| shard.robots));
+        let is_departed =
+            |extent: &&Extent| !self.is_shared && relatives.len() > 1 && !robots.contains(&extent.summary.stream.robot);
+        let mut departed = BTreeSet::new();
         for (shard, names) in listings {
             let mut entries = self.read_entries(shard, names);
             while let Some((_, entry)) = entries.next().await {
                 has_lost_entry |= entry.is_err();
                 let entry = self.skip_damage(entry)?;
                 extents.extend(entry.extents.iter().map(get_extent_id));
+                departed.extend(entry.extents.iter().filter(is_departed).map(|extent| get_extent_id(extent).0));
                 let (mut covered, mut others) = (Vec::new(), Vec::new());
                 for extent in &entry.extents {
                     if self.is_extent_covered(extent, &losses).await { &mut covered } else { &mut others }.push(extent);
@@ -117,7 +124,7 @@ impl Context {
         let needed = extents.iter().filter(|extent| !replaced.contains(extent)).map(|extent| extent.0).collect();
         let replaced = BTreeSet::from_iter(replaced.into_iter().map(|extent| extent.0));
         has_lost_entry |= !replaced.is_subset(&extents.into_iter().map(|extent| extent.0).collect());
-        Ok(ObjectUsage { replaced, needed, remainders, undeclared, has_lost_entry, cursors })
+        Ok(ObjectUsage { replaced, needed, departed, remainders, undeclared, has_lost_entry, cursors })
     }
 
     /// Deletes the objects of `relatives` of which every extent is replaced.

@@ -39,7 +39,7 @@ pub(crate) struct Pass {
 /// The extents that a pass copies, because only a whole object can be deleted.
 #[derive(Default)]
 pub(crate) struct Rewrites {
-    /// The objects in which an extent is due or has been replaced.
+    /// The objects in which an extent is due, has been replaced or has left this node.
     objects: BTreeSet<u64>,
     /// [`ObjectUsage::remainders`].
     remainders: BTreeMap<StreamKey, SequenceSet>,
@@ -155,7 +155,10 @@ impl Context {
         if pass.retention.is_none() || !self.writes_shard(shard) {
             return Ok(Rewrites { min_generation, ..Rewrites::default() });
         }
-        let ObjectUsage { replaced: mut objects, remainders, .. } = self.read_object_usage(&shard.relatives).await?;
+        let ObjectUsage { replaced: mut objects, departed, remainders, .. } =
+            self.read_object_usage(&shard.relatives).await?;
+        // No other node can expire this node's copy of those robots.
+        objects.extend(departed);
         for stream in self.list_shard_streams(shard) {
             let Some(plan) = self.create_stream_plan(pass, stream).await? else { continue };
             let extents = self.store.list_extents(&stream).await?;

@@ -332,3 +332,23 @@ async fn pass_deletes_a_resent_copy_that_the_log_proves_and_keeps_its_fork() {
         }
     }
 }
+
+#[tokio::test]
+async fn private_object_keeps_nothing_of_a_split_shard_that_has_left() {
+    let (directory, cluster) = (tempfile::tempdir().unwrap(), SingleShard::default());
+    let (has_split, platform) = (cluster.has_split.clone(), create_memory_platform(&MemoryFileSystem::default(), 1));
+    let (config, backend) = (StoreConfig::new("/store"), Backend::new_private(directory.path().into()));
+    let (store, archive) = open_node_in(cluster, platform, config, backend, ArchiveOptions::default()).await;
+    let [departed, remaining] = [0, 1].map(|robot| TestChain::generate(robot, 100));
+    archive_records(&store, &archive, [departed.build_records(10), remaining.build_records(10)].concat()).await;
+    let count_deleted_objects =
+        async || archive.apply_retention(create_plan(0), false, |_| ()).await.unwrap().deleted_objects;
+    assert_eq!(count_deleted_objects().await, 0);
+
+    has_split.set(()).unwrap();
+    assert_eq!(count_deleted_objects().await, 0);
+    assert_eq!(list_runs(&store, &departed, has_payloads).await, [(0, 99)]);
+    store.remove_robot(departed.stream.robot).await.unwrap();
+    assert_eq!([count_deleted_objects().await, count_deleted_objects().await], [1, 0]);
+    assert_eq!(list_runs(&store, &remaining, has_payloads).await, [(0, 99)]);
+}

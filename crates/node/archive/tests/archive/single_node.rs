@@ -39,6 +39,8 @@ pub struct SingleShard {
     pub registry_lock: Arc<tokio::sync::Mutex<()>>,
     /// Set once the shard has moved to other nodes.
     pub has_moved: Arc<OnceLock<()>>,
+    /// Set once a split has given robot 0 to a shard of other nodes.
+    pub has_split: Arc<OnceLock<()>>,
     /// The result of [`Cluster::list_restored_shards`].
     pub restored_shards: Option<Vec<ShardId>>,
     /// No finding of damage becomes durable while this is locked.
@@ -51,8 +53,10 @@ impl Cluster for SingleShard {
         if self.has_moved.get().is_some() {
             return Vec::new();
         }
-        let (id, robots) = (ShardId(1), (0..ROBOT_COUNT).map(RobotId).collect());
-        vec![ShardView { id, robots, ancestors: Vec::new(), relatives: vec![id], is_primary: !self.is_secondary }]
+        let split_count = u32::from(self.has_split.get().is_some());
+        let (id, robots) = (ShardId(1), (split_count..ROBOT_COUNT).map(RobotId).collect());
+        let relatives = (1..=1 + split_count).map(ShardId).collect();
+        vec![ShardView { id, robots, ancestors: Vec::new(), relatives, is_primary: !self.is_secondary }]
     }
 
     fn get_archive_id(&self) -> Option<u64> {
