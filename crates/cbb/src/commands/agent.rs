@@ -175,6 +175,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
         // The socket is bound first, so that a wrong path does not leave an unclean boot in the chain.
         let server = SocketServer::bind(path)?;
         let robot = open_robot()?.start(Arc::new(()));
+        let server = server.with_robot_directory(&directory);
         let prepare_shutdown = async {
             stop.await;
             robot.prepare_shutdown(upload.drain_timeout).await

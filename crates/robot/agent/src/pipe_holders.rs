@@ -12,10 +12,17 @@ use rustix::time::{ClockId, clock_gettime};
 /// The unit of the times in `/proc`, and the coarsest resolution of the kernel's clock for files.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
 
+/// Returns the start time of the process of `process_directory`, in [`CLOCK_TICK`]s since the boot, and whether it has exited.
+pub(crate) fn read_process_start(process_directory: &Path) -> Option<(u64, bool)> {
+    let status = fs::read(process_directory.join("stat")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let fields = status.rsplit_once(") ")?.1;
+    Some((fields.split(' ').nth(19)?.parse().ok()?, fields.starts_with('Z')))
+}
+
 /// Returns an upper bound on the age of the process of `process_directory`.
 pub(crate) fn read_process_age(process_directory: &Path) -> Option<Duration> {
-    let status = fs::read(process_directory.join("stat")).ok()?;
-    let start_ticks: u64 = String::from_utf8_lossy(&status).rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()?;
+    let (start_ticks, _) = read_process_start(process_directory)?;
     let start_time = Duration::from_millis(start_ticks.checked_mul(CLOCK_TICK.as_millis() as u64)?);
     (Duration::try_from(clock_gettime(ClockId::Boottime)).ok()? + 2 * CLOCK_TICK).checked_sub(start_time)
 }

@@ -39,6 +39,8 @@ pub struct SocketServer {
     path: PathBuf,
     /// Connections that are not accepted yet were made after this monotonic time.
     empty_time: u64,
+    robot_directory: Option<PathBuf>,
+    peers: Arc<Peers>,
 }
 
 impl SocketServer {
@@ -46,7 +48,13 @@ impl SocketServer {
     pub fn bind(path: &Path) -> Result<Self, AgentError> {
         let empty_time = SystemClock.get_monotonic_time();
         let listener = bind_listener(path).map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
-        Ok(Self { listener, path: path.into(), empty_time })
+        Ok(Self { listener, path: path.into(), empty_time, robot_directory: None, peers: Arc::default() })
+    }
+
+    /// Carries the clients' instance numbers across a clean restart, in `robot_directory`.
+    pub fn with_robot_directory(mut self, robot_directory: &Path) -> Self {
+        (self.robot_directory, self.peers) = (Some(robot_directory.into()), Peers::read_file(robot_directory).into());
+        self
     }
 
     /// Serves connections until `stop` completes, then records what they have sent and closes them.
@@ -58,7 +66,7 @@ impl SocketServer {
         inputs: InputTable,
         stop: impl Future<Output = T>,
     ) -> T {
-        let (mut connections, peers) = (JoinSet::new(), Peers::default());
+        let (mut connections, peers) = (JoinSet::new(), self.peers.clone());
         let (stop_connections, is_stopped) = watch::channel(());
         let add_connection = |stream: UnixStream, empty_time, connections: &mut JoinSet<_>| -> io::Result<()> {
             if connections.len() >= MAX_CONNECTION_COUNT {
@@ -116,6 +124,9 @@ impl SocketServer {
         };
         drop(stop_connections);
         while connections.join_next().await.is_some() {}
+        if let Some(directory) = &self.robot_directory {
+            peers.write_file(directory).await;
+        }
         output
     }
 }

@@ -1,0 +1,11 @@
+# An agent's restart swapped two processes' retained sources
+
+**Found by.** An independent test of the clients, by a model.
+
+**Symptom.** Two workers with equal command lines recorded a retained value under the default source. After a clean restart of the agent, one's new value replaced the other's, and its own old value was listed as in force.
+
+**Cause.** Instance numbers followed the order of connection, and ended with the connection.
+
+**Fix.** A number belongs to its process while that runs, and a clean shutdown saves the numbers in `peers.json`. A crash ends all retained values anyway. After one, a confirmation under the default source can still reach the other worker's value.
+
+**Test.** `process_keeps_its_instance_number_across_restarts_until_it_ends`.
