@@ -11,4 +11,4 @@ written the catalogue entry.
 Otherwise the command exits 1, with the hold in force. The cost is that it also does so for a day after a node has died
 during such a commit.
 
-**Test.** `hold_fails_only_while_an_unreachable_node_has_an_uncommitted_expiry`.
+**Test.** `hold_fails_only_while_an_unreachable_or_restarted_node_has_an_uncommitted_expiry`.

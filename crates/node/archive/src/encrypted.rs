@@ -59,7 +59,11 @@ impl EncryptedObjects {
         else {
             return Ok(None);
         };
-        self.objects.write_verified(path.to_owned(), bytes).await.map(|_| Some(contents))
+        match self.objects.write_verified(path.to_owned(), bytes).await {
+            // A state from before the archive's adoption may read, but not write.
+            Ok(_) | Err(ArchiveError::Unconfirmed(_)) => Ok(Some(contents)),
+            Err(error) => Err(error),
+        }
     }
 
     async fn decrypt(&self, path: &str, bytes: Bytes) -> Result<Vec<u8>, ArchiveError> {

@@ -453,7 +453,16 @@ async fn retention_pauses_for_a_week_after_a_witness_has_shown_a_rollback() {
 
 #[tokio::test]
 async fn scheduled_retention_without_an_archive_waits_for_a_witness_after_a_restart() {
-    let settings = format!("{NO_ARCHIVE}[archive]\ninterval_s = 1\nretention_interval_s = 1\n");
+    assert_retention_waits_for_a_witness(&format!("{NO_ARCHIVE}[archive]\n")).await;
+}
+
+#[tokio::test]
+async fn scheduled_retention_with_an_archive_waits_for_a_witness_after_a_restart() {
+    assert_retention_waits_for_a_witness(DIRECTORY_ARCHIVE).await;
+}
+
+async fn assert_retention_waits_for_a_witness(archive_settings: &str) {
+    let settings = format!("{archive_settings}interval_s = 1\nretention_interval_s = 1\n");
     let cluster = start_with_robots(&settings, &["cart"]).await;
     let mut witness = start_witness(&cluster, "insurer").await;
     let incident = Incident::record(&cluster, &[json!({"type": "brake", "payload": "hard"})]).await;

@@ -1,6 +1,7 @@
 //! What retention leaves of a held or later answer.
 
 use super::*;
+use crate::operations::backup::restore_directories;
 use crate::robot_session::RunningAgent;
 
 #[tokio::test]
@@ -101,11 +102,14 @@ async fn zone_hold_keeps_what_a_robot_cites_before_it_forks() {
 }
 
 #[tokio::test]
-async fn hold_fails_only_while_an_unreachable_node_has_an_uncommitted_expiry() {
+async fn hold_fails_only_while_an_unreachable_or_restarted_node_has_an_uncommitted_expiry() {
     use super::faulty_proxy::{Fault, FaultyProxy};
-    for (fault, status, message) in
-        [(None, 200, r#""expired_robots":["cart"]"#), (Some(Fault::StalledCommit), 503, "not in the catalogue")]
-    {
+    let (warning, error) = (r#""expired_robots":["cart"]"#, "not in the catalogue");
+    for (fault, is_restarted, status, message) in [
+        (None, false, 200, warning),
+        (Some(Fault::StalledCommit), false, 503, error),
+        (Some(Fault::StalledCommit), true, 503, error),
+    ] {
         let Some(store) = super::seaweed::Seaweed::start(false).await else { return };
         let (proxy, url) = FaultyProxy::start(&store).await;
         let cluster = start_with_robots(&format!("{NO_ARCHIVE}{}", store.format_settings(&url)), &["cart"]).await;
@@ -126,6 +130,10 @@ async fn hold_fails_only_while_an_unreachable_node_has_an_uncommitted_expiry() {
         let primary_index = (0..3).find(|index| primary == format!("node-{}", index + 1)).unwrap();
         cluster.nodes.kill_node(primary_index).await.unwrap();
         proxy.set_fault(None);
+        if is_restarted {
+            cluster.nodes.start_node(primary_index).await.unwrap();
+            cluster.nodes.wait_until_ready().await.unwrap();
+        }
         let address = crate::http::get_loopback_address(&cluster, (primary_index + 1) % 3);
         let selection =
             json!({"site": "plant", "from": incident.events[0]["earliest"], "to": Timestamp::now().to_string()});
@@ -247,4 +255,30 @@ async fn hold_keeps_the_history_before_a_first_zone() {
     cluster.run("retention set --other-types --max-age 1s").await.assert_success();
     assert!(run_job(&cluster, "retention apply", "written_entries").await > 0);
     assert_eq!(run_query(&cluster, &selection).await["elsewhere"], json!(["cart"]));
+}
+
+#[tokio::test]
+async fn retention_deletes_nothing_until_every_disk_has_returned_its_holds() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    Incident::record(&cluster, &[json!({"type": "lidar", "payload": 1})]).await;
+    cluster.run("retention set --type lidar --max-age 1s").await.assert_success();
+    archive_everything(&cluster).await;
+    cluster.run("backup --output backup").await.assert_success();
+    crate::investigation::wait_for_event_age(&cluster, "--robot cart", 2).await;
+    cluster.nodes.stop().await.unwrap();
+    restore_directories(&cluster, 0).await;
+    futures::future::try_join_all((0..2).map(|index| cluster.nodes.start_node(index))).await.unwrap();
+    wait_until("the pass is refused", async || {
+        let output = cluster.run("retention apply").await;
+        assert_eq!(cluster.run("retention list --format json").await.stdout.matches("redacted_events").count(), 0);
+        output.stderr.contains("the restore is not complete").then_some(())
+    })
+    .await;
+
+    cluster.nodes.start_node(2).await.unwrap();
+    wait_until("the pass deletes the payload", async || {
+        cluster.run("retention apply").await;
+        cluster.run("retention list --format json").await.stdout.contains("redacted_events").then_some(())
+    })
+    .await;
 }

@@ -154,3 +154,27 @@ async fn archive_works_without_the_permission_to_list_versions_and_scrub_names_i
     proxy.set_fault(None);
     assert_current_versions_suffice(&cluster, &proxy, &incident).await;
 }
+
+#[tokio::test]
+async fn backup_from_before_the_archive_finds_the_state_behind_its_delete_marker() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    store.enable_versioning().await;
+    let cluster = TestCluster::start_with(3, "[archive]\n").await;
+    cluster.run("backup --output backup").await.assert_success();
+    restart_nodes(&cluster, |directory| {
+        let (path, settings) = (directory.with_file_name("node.toml"), store.format_settings(&store.endpoint));
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("[archive]\n", &settings)).unwrap();
+    })
+    .await;
+    wait_until("the archive is adopted", async || find_objects(&store.create_client(), "/control/").await.pop()).await;
+    enroll_robot(&cluster, "cart").await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    for index in 0..3 {
+        destroy_node(&cluster, index).await;
+    }
+    delete_objects(&store, "/control/").await;
+
+    restore_cluster(&cluster).await;
+    assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
+}

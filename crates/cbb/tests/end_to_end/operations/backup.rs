@@ -37,11 +37,16 @@ pub async fn restore_cluster(cluster: &TestCluster) {
 }
 
 async fn restore_cluster_on(cluster: &TestCluster, state_index: usize) {
+    restore_directories(cluster, state_index).await;
+    start_nodes(cluster).await;
+}
+
+/// Runs `cbb restore` for every node, and starts none.
+pub async fn restore_directories(cluster: &TestCluster, state_index: usize) {
     for index in 0..cluster.nodes.node_count() {
         let options = if index == state_index { "--control-state" } else { "" };
         cluster.run(&format_restore(index, options)).await.assert_success();
     }
-    start_nodes(cluster).await;
 }
 
 async fn start_nodes(cluster: &TestCluster) {

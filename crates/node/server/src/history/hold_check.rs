@@ -21,6 +21,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(25);
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(10);
 /// The uploads of an older pass are deleted as orphans.
 const MAX_PENDING_AGE_NS: i64 = 86_400 * NANOSECONDS_PER_SECOND;
+/// An object store can apply an upload for this long after its sender has stopped or given up.
+const MAX_UPLOAD_AGE_NS: i64 = 900 * NANOSECONDS_PER_SECOND;
 
 #[derive(Serialize, Deserialize)]
 enum CheckHold {
@@ -68,7 +70,7 @@ pub async fn list_expired_robots(node: &Node, hold: HoldSelection) -> Result<BTr
     Ok(replies.into_values().flatten().collect())
 }
 
-/// Fails if a node other than `idle_nodes` has logged an expiry of `shards`, and can still commit it.
+/// Fails if a logged expiry of `shards` can still reach the catalogue. `idle_nodes` start no further upload of one.
 async fn check_logged_expiries(
     node: &Node,
     shards: &[&Arc<Shard>],
@@ -77,18 +79,18 @@ async fn check_logged_expiries(
     let (state, archive) = (node.control.get_state(), &node.history.archive);
     let shard_ids =
         BTreeSet::from_iter(shards.iter().flat_map(|it| state.list_shard_ancestors(it.id).into_iter().chain([it.id])));
-    let min_time = node.get_wall_time().saturating_sub(MAX_PENDING_AGE_NS);
+    let now = node.get_wall_time();
     // A node commits one expiry of a shard at a time.
     for expiry in BTreeMap::from_iter(state.retention.expiries.iter().map(|it| ((it.shard, it.node), it))).into_values()
     {
+        let max_age_ns = if idle_nodes.contains(&expiry.node) { MAX_UPLOAD_AGE_NS } else { MAX_PENDING_AGE_NS };
         if archive.is_shared()
             && shard_ids.contains(&expiry.shard)
-            && !idle_nodes.contains(&expiry.node)
-            && expiry.time >= min_time
+            && expiry.time >= now.saturating_sub(max_age_ns)
             && !archive.is_expiry_committed(expiry.shard, expiry.catalog_digest).await.map_err(|it| it.to_string())?
         {
             return Err(format!(
-                "node {} did not answer, and has logged an expiry that is not in the catalogue",
+                "node {} has logged an expiry that is not in the catalogue, and can still take effect",
                 expiry.node
             ));
         }

@@ -178,8 +178,11 @@ impl Cluster for NodeCluster {
             return Ok(None);
         }
         let plan = plan_retention(&node, RuleChoice::Scheduled).await?;
-        // A shared archive reveals a rollback by itself. Unlike a pause, an error repeats the pass soon.
-        if plan.is_some() && !node.history.archive.is_shared() && node.transparency.awaits_witnesses().await {
+        // An archive can have missed a hold, so it suffices only where a witness has refused the log for good.
+        let has_refusal = state.findings.find_latest(FindingKind::WitnessRefusal).is_some();
+        let needs_witnesses = !(node.history.archive.is_shared() && has_refusal);
+        // Unlike a pause, an error repeats the pass soon.
+        if plan.is_some() && needs_witnesses && node.transparency.awaits_witnesses().await {
             return Err(
                 "too few witnesses have cosigned since the start, so this node cannot rule out a rollback".into()
             );
@@ -208,6 +211,12 @@ impl Cluster for NodeCluster {
 
     async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String> {
         let node = self.get_node()?;
+        if self.control.get_state().is_being_restored() {
+            return Err(
+                "the restore is not complete, and a disk can still return holds; start every node or declare it lost"
+                    .into(),
+            );
+        }
         let expiry = Expiry {
             shard: batch.shard,
             node: node.id,
