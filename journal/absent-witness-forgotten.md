@@ -1,13 +1,16 @@
-# An unreadable checkpoint makes the log forget an absent witness
+# An unreadable checkpoint made the log forget an absent witness
 
-**Found by.** A reading of the code, by a model. It has not been reproduced.
+**Found by.** A reading of the code, by a model.
 
-**Symptom.** An export can lack the later cosignature of a witness that missed the range's first checkpoint and is now down. A trust root with
-only that witness then rejects the bundle until the witness returns.
+**Symptom.** An export lacked the later cosignature of a witness that had missed the range's first checkpoint and was now down. A trust root with
+only that witness then rejected the bundle until the witness returned.
 
-**Cause.** Each cosigned record copies `absent_witnesses` from its predecessor. `read_latest_cosigned` returns `None` if that is lost, or
-archived and unreadable, so the next record starts with an empty list.
+**Cause.** Each cosigned record copies `absent_witnesses` from its predecessor. If that was lost, or archived and unreadable, the next record
+started with an empty list. Waiting for the record would stop all cosignatures during an outage of the archive, and for ever after a loss.
 
-**Fix.** None. Waiting for the record would stop all cosignatures during an outage of the archive, and for ever after a loss.
+**Fix.** The next record assumes that every configured witness cosigned the unreadable one. That is an upper bound, so an export searches
+the earlier records. If its search ends at the assumption itself, it continues after it.
 
-**Test.** None.
+**Cost.** One more search for each such record. A witness that has been removed from the log's settings is still forgotten.
+
+**Test.** `unreadable_checkpoint_hides_no_cosignature_of_an_absent_witness`.

@@ -41,7 +41,7 @@ pub async fn start_witness(cluster: &TestCluster, name: &str) -> Child {
 }
 
 /// Starts the witness in the directory `name` on a new port, and registers that.
-async fn serve_witness(cluster: &TestCluster, name: &str, key: &str) -> Child {
+pub async fn serve_witness(cluster: &TestCluster, name: &str, key: &str) -> Child {
     let command_line = format!("witness serve --data-dir {name} --trust-root witness-root.json --listen 127.0.0.1:0");
     let mut child = cluster.build_command(command_line.split_whitespace()).spawn().unwrap();
     let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
@@ -360,16 +360,31 @@ async fn export_is_witnessed_whichever_replica_has_a_full_disk() {
     }
 }
 
-#[tokio::test]
-async fn trust_root_with_one_witness_accepts_a_window_of_its_outage() {
-    let cluster = TestCluster::start().await;
-    let _operator = start_witness(&cluster, "operator").await;
-    let mut insurer = start_witness(&cluster, "insurer").await;
+/// Writes `insurer.json`, a trust root whose only witness is the insurer, and returns that witness's key.
+pub async fn save_insurer_trust_root(cluster: &TestCluster) -> String {
     let mut trust_root = cluster.run("trust-root").await.parse_json();
     let keys = trust_root["log"]["witnesses"].as_array_mut().unwrap();
     keys.retain(|key| key.as_str().unwrap().starts_with("insurer"));
     let key = keys[0].as_str().unwrap().to_owned();
     std::fs::write(cluster.get_path("insurer.json"), trust_root.to_string()).unwrap();
+    key
+}
+
+/// Waits until the latest cosigned checkpoint has a cosignature of the insurer exactly if `is_running`.
+pub async fn wait_for_insurer_state(cluster: &TestCluster, is_running: bool) {
+    wait_until("the insurer's state shows in the latest checkpoint", async || {
+        let note = get_log_status(cluster).await["witnessed_checkpoint"].take();
+        (note.as_str().unwrap().contains(" insurer ") == is_running).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn trust_root_with_one_witness_accepts_a_window_of_its_outage() {
+    let cluster = TestCluster::start().await;
+    let _operator = start_witness(&cluster, "operator").await;
+    let mut insurer = start_witness(&cluster, "insurer").await;
+    let key = save_insurer_trust_root(&cluster).await;
     insurer.kill().await.unwrap();
     enroll_robot(&cluster, "cart").await;
     let selection = record_event(&cluster, "cart").await;
@@ -381,11 +396,7 @@ async fn trust_root_with_one_witness_accepts_a_window_of_its_outage() {
     // The latest checkpoint has no cosignature of the insurer either, because of a second outage.
     insurer = serve_witness(&cluster, "insurer", &key).await;
     for is_running in [true, false] {
-        wait_until("the insurer's state shows in the latest checkpoint", async || {
-            let note = get_log_status(&cluster).await["witnessed_checkpoint"].take();
-            (note.as_str().unwrap().contains(" insurer ") == is_running).then_some(())
-        })
-        .await;
+        wait_for_insurer_state(&cluster, is_running).await;
         insurer.kill().await.unwrap();
         cluster.run(&format!("site create site-{is_running}")).await.assert_success();
     }

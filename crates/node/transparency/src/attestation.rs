@@ -160,10 +160,9 @@ impl Attester {
                 (attested, Duration::from_secs(service.interval_seconds.into()))
             }
             _ => {
-                let latest = context.read_latest_cosigned(&state).await?;
+                let mut absent_witnesses = context.read_signed_sizes(&state).await?;
                 let started_at = Instant::now();
                 let attested = self.collect_cosignatures(&state, note).await.map(|note| {
-                    let mut absent_witnesses = latest.map(|(size, it)| it.list_signed_sizes(size)).unwrap_or_default();
                     absent_witnesses
                         .retain(|signer, _| note.signatures.iter().all(|line| line.format_signer() != *signer));
                     AttestedCheckpoint { note: note.to_string(), token: Vec::new(), absent_witnesses }

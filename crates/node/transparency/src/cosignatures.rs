@@ -27,7 +27,8 @@ pub(crate) struct AttestedCheckpoint {
     pub note: String,
     /// An RFC 3161 token over the note's text, or nothing.
     pub token: Vec<u8>,
-    /// For each witness that cosigned an earlier record and not this one: the size that it last cosigned.
+    /// For each witness that cosigned an earlier record and not this one: the size that it last cosigned, or
+    /// after an unreadable record that record's size.
     /// The key is [`NoteSignature::format_signer`], or only the name in the records of earlier releases.
     pub absent_witnesses: BTreeMap<String, u64>,
 }
@@ -119,6 +120,17 @@ impl Context {
         }
     }
 
+    /// Returns the size that each witness last cosigned. If the latest record is unreadable, any may have cosigned that.
+    pub async fn read_signed_sizes(&self, state: &ControlState) -> Result<BTreeMap<String, u64>, LogError> {
+        if let Some((size, latest)) = self.read_latest_cosigned(state).await? {
+            return Ok(latest.list_signed_sizes(size));
+        }
+        let log = &state.transparency;
+        let link = log.get_attestations(AttestationKind::Cosignatures).get_latest();
+        let signers = log.settings.witnesses.iter().map(|witness| witness.key.format_signer());
+        Ok(signers.filter_map(|signer| Some((signer, link?.log_position))).collect())
+    }
+
     /// Returns the checkpoints after `first` that a trust root with other witnesses or another threshold
     /// needs: the next one of each witness that missed `first`, and the latest if no other has all its signers.
     pub async fn list_later_checkpoints(
@@ -144,6 +156,23 @@ impl Context {
 
     /// Returns the first record of `history` that is larger than `size` and that `witness` cosigned.
     async fn find_next_cosigned(
+        &self,
+        history: &History,
+        witness: &str,
+        mut size: u64,
+    ) -> Result<Option<SizedCheckpoint>, LogError> {
+        loop {
+            let found = self.find_next_signed_size(history, witness, size).await?;
+            match found.as_ref().and_then(|(_, record)| record.absent_witnesses.get(witness)) {
+                // That record only assumed a cosignature of its unreadable predecessor.
+                Some(&assumed_size) if assumed_size > size => size = assumed_size,
+                _ => return Ok(found),
+            }
+        }
+    }
+
+    /// Returns the first record of `history` whose signed size of `witness` exceeds `size`.
+    async fn find_next_signed_size(
         &self,
         history: &History,
         witness: &str,

@@ -84,6 +84,11 @@ impl VerifierKey {
         [digest[0], digest[1], digest[2], digest[3]]
     }
 
+    /// Returns the [`NoteSignature::format_signer`] of this key's signatures.
+    pub fn format_signer(&self) -> String {
+        format_signer(&self.name, self.compute_key_id())
+    }
+
     /// Returns the signature's POSIX timestamp, which is 0 for a log key, or `None` if it is invalid.
     fn verify_signature(&self, text: &str, signature: &[u8]) -> Option<i64> {
         let (timestamp_s, signature) = match self.kind {
@@ -97,6 +102,10 @@ impl VerifierKey {
         let signature = Signature(signature.try_into().ok()?);
         PublicKey(self.public_key).verify(message.as_bytes(), &signature).then_some(timestamp_s)
     }
+}
+
+fn format_signer(key_name: &str, key_id: [u8; 4]) -> String {
+    format!("{key_name}+{}", hex::encode(key_id))
 }
 
 fn build_message(kind: KeyKind, text: &str, timestamp_s: u64) -> String {
@@ -205,7 +214,7 @@ impl NoteSignature {
 
     /// Returns `NAME+KEY_ID`, which tells two keys of one name apart.
     pub fn format_signer(&self) -> String {
-        format!("{}+{}", self.key_name, hex::encode(self.key_id))
+        format_signer(&self.key_name, self.key_id)
     }
 
     /// Parses one or more newline-terminated signature lines.

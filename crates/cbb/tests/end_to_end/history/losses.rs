@@ -75,6 +75,53 @@ async fn log_continues_without_the_object_of_its_latest_tree() {
 }
 
 #[tokio::test]
+async fn unreadable_checkpoint_hides_no_cosignature_of_an_absent_witness() {
+    use crate::transparency::{
+        save_insurer_trust_root, serve_witness, start_witness, wait_for_attestation, wait_for_insurer_state,
+    };
+
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "door", "gate", "lift"]).await;
+    let _operator = start_witness(&cluster, "operator").await;
+    let mut insurer = start_witness(&cluster, "insurer").await;
+    let key = save_insurer_trust_root(&cluster).await;
+    // Each robot runs only once, so that its bundle cannot extend into later checkpoints.
+    let record_witnessed_event = async |robot: &str| {
+        let start = Timestamp::now();
+        record_with(&cluster, robot, "", &[json!({"type": "brake"})]).await;
+        let selection = format!("{} --robot {robot}", crate::robot_session::select_since(start));
+        let export = format!("export {selection} --output {robot}.cbb");
+        wait_until("the event is witnessed", async || (cluster.run(&export).await.status == 0).then_some(())).await;
+        selection
+    };
+    let verify_for_insurer = async |selection: &str| {
+        export_until(&cluster, selection, "insurer.cbb", "witnessed_before").await;
+        cluster.run("verify insurer.cbb --trust-root insurer.json").await
+    };
+    insurer.kill().await.unwrap();
+    let cosigned_selection = record_witnessed_event("cart").await;
+    insurer = serve_witness(&cluster, "insurer", &key).await;
+    wait_for_insurer_state(&cluster, true).await;
+    insurer.kill().await.unwrap();
+    let later_selection = record_witnessed_event("door").await;
+    verify_for_insurer(&cosigned_selection).await.assert_success();
+    wait_for_attestation(&cluster, "witnessed_size").await;
+
+    let path = archive_and_hide_object(&cluster).await;
+    record_witnessed_event("gate").await;
+    std::fs::rename(cluster.get_path(HIDDEN_OBJECT), path).unwrap();
+    verify_for_insurer(&cosigned_selection).await.assert_success();
+    verify_for_insurer(&later_selection).await.assert_error(1, "witness");
+
+    // The record after the unreadable one overstates what the insurer had cosigned, and must not end the search.
+    insurer = serve_witness(&cluster, "insurer", &key).await;
+    wait_for_insurer_state(&cluster, true).await;
+    insurer.kill().await.unwrap();
+    record_witnessed_event("lift").await;
+    wait_for_insurer_state(&cluster, false).await;
+    verify_for_insurer(&later_selection).await.assert_success();
+}
+
+#[tokio::test]
 async fn robot_uploads_its_copy_of_a_destroyed_object() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
     let start = Timestamp::now();
