@@ -69,6 +69,8 @@ pub struct ControlStatus {
     pub pending_finding_count: usize,
     /// Whether the last write to the control directory failed, or the current one hangs.
     pub is_disk_failing: bool,
+    /// Whether the node has applied changes that the voters have lost. It then applies no more, and confirms no version.
+    pub is_diverged: bool,
     /// Why Raft has stopped on the node. Its state then no longer changes.
     pub stop_reason: Option<String>,
 }
@@ -146,6 +148,7 @@ impl Control {
             serving_check: Default::default(),
             store_check: Default::default(),
             rollback: Default::default(),
+            is_diverged: Default::default(),
             proposals: Default::default(),
             snapshot_download: Default::default(),
             stats: Default::default(),

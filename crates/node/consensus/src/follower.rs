@@ -15,11 +15,13 @@ use openraft::LogIdOptionExt;
 use openraft::raft::AppendEntriesRequest;
 
 use crate::bootstrap::NO_LEADER;
+use crate::divergence::AppliedPosition;
 use crate::encoding::Frame;
 use crate::member::Member;
 use crate::messages::{Delta, FetchDelta, ReadSnapshot, RpcError, SnapshotOffer};
+use crate::raft::LogId;
+use crate::raft::Vote;
 use crate::raft::state_machine::Snapshot;
-use crate::raft::{LogId, Vote};
 
 /// How long a source holds a request when it has nothing new.
 const LONG_POLL_DURATION: Duration = Duration::from_secs(1);
@@ -70,7 +72,17 @@ impl Member {
     }
 
     async fn fetch_delta(&self, source: NodeId) -> Result<(), RpcError> {
-        match self.call(source, FetchDelta { applied: self.store.get_log_id() }, FETCH_TIMEOUT).await? {
+        let applied = self.get_applied_position();
+        let delta = self.call(source, FetchDelta { applied }, FETCH_TIMEOUT).await?;
+        // A leader has sent entries meanwhile. The source has not compared those, and may have a history that was lost.
+        if self.store.get_log_id() != applied.log_id {
+            return Ok(());
+        }
+        if !matches!(delta, Delta::Unchanged { is_source_current: false } | Delta::Diverged) {
+            self.record_divergence(false)?;
+        }
+        match delta {
+            Delta::Diverged => self.record_divergence(true),
             Delta::Unchanged { is_source_current: true } => Ok(()),
             Delta::Unchanged { is_source_current: false } => {
                 Err(RpcError::new("the leader does not replicate to the source"))
@@ -96,12 +108,19 @@ impl Member {
         }
     }
 
-    /// Returns what a node that has applied the log up to `applied` lacks.
-    pub async fn wait_for_delta(&self, applied: Option<LogId>) -> Delta {
-        let next_index = applied.next_index();
+    /// Returns what a node that has applied the log up to `position` lacks.
+    pub async fn wait_for_delta(&self, position: AppliedPosition) -> Delta {
+        let (applied, next_index) = (position.log_id, position.log_id.next_index());
         let _ = tokio::time::timeout(LONG_POLL_DURATION, self.store.wait_for_version(next_index.max(1))).await;
-        let unchanged = Delta::Unchanged { is_source_current: self.is_leader() || self.liveness.has_recent_append() };
-        let end_index = self.store.get_log_id().next_index();
+        let (end_index, is_leader) = (self.store.get_log_id().next_index(), self.is_leader());
+        if self.contradicts_position(&position, is_leader) {
+            // A source that has already applied more answers without the long poll.
+            tokio::time::sleep(LONG_POLL_DURATION / 2).await;
+            return Delta::Diverged;
+        }
+        // A node that is ahead of this one asks further sources, because only the leader can tell whether that is a fault.
+        let is_source_current = next_index <= end_index && (is_leader || self.liveness.has_recent_append());
+        let unchanged = Delta::Unchanged { is_source_current };
         let snapshot = self.store.get_snapshot();
         let log = self.log.lock();
         let Some(vote) = log.leader_vote.filter(|_| next_index < end_index) else {

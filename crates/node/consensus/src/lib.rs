@@ -8,6 +8,7 @@
 mod bootstrap;
 mod contacts;
 mod control;
+mod divergence;
 mod encoding;
 mod error;
 mod follower;

@@ -1,6 +1,7 @@
 //! One node's part of the control plane: its shared state and the dispatch of requests.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,6 +43,8 @@ pub(crate) struct Member {
     pub serving_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub store_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub rollback: crate::rollback::RollbackEvidence,
+    /// The latest verdict of [`Member::record_divergence`].
+    pub is_diverged: AtomicBool,
     pub proposals: ProposalQueue,
     /// Held while a peer's snapshot is downloaded and installed.
     pub snapshot_download: tokio::sync::Mutex<()>,
@@ -118,6 +121,7 @@ impl Member {
             awaited_peers: self.gate.list_awaited_peers(),
             pending_finding_count: self.outbox.lock().count_findings(),
             is_disk_failing: self.log.is_failing() || self.outbox.is_failing(),
+            is_diverged: self.is_diverged.load(Ordering::Relaxed),
             stop_reason,
         }
     }
@@ -180,9 +184,10 @@ impl Member {
                     let response = self.raft.client_write(proposal).await.map_err(RpcError::new);
                     respond::<Propose>(response.map(|response| (response.log_id.index, response.data)))
                 }
-                Request::ConfirmVersion(ConfirmVersion) => {
+                Request::ConfirmVersion(ConfirmVersion(position)) => {
                     let read_id = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(RpcError::new);
-                    respond::<ConfirmVersion>(read_id.map(|read_id| read_id.index()))
+                    let is_diverged = self.contradicts_position(&position, true);
+                    respond::<ConfirmVersion>(read_id.map(|read_id| (!is_diverged).then_some(read_id.index())))
                 }
                 Request::ReadLastIndex(ReadLastIndex) => respond::<ReadLastIndex>(self.gate.get_last_index()),
                 Request::StoreAnnouncement(StoreAnnouncement { version }) => {

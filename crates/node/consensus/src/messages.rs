@@ -12,6 +12,7 @@ use openraft::raft::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::divergence::AppliedPosition;
 use crate::encoding::{decode, encode};
 use crate::outbox::LossDeclaration;
 use crate::raft::{CommandResults, LogId, Proposal, StoredMembership, Types, Vote};
@@ -80,7 +81,7 @@ define_requests! {
     FetchDelta => Delta,
     Probe => RaftPosition,
     Propose => (u64, CommandResults),
-    ConfirmVersion => u64,
+    ConfirmVersion => Option<u64>,
     Ping => bool,
     ReadOutbox => (u64, Vec<Finding>),
     LossDeclaration => (),
@@ -122,7 +123,7 @@ pub(crate) struct ReadSnapshot {
 /// Waits briefly for committed entries after `applied`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchDelta {
-    pub applied: Option<LogId>,
+    pub applied: AppliedPosition,
 }
 
 /// The response to [`FetchDelta`].
@@ -134,6 +135,8 @@ pub(crate) enum Delta {
     },
     Entries(AppendEntriesRequest<Types>),
     Snapshot(SnapshotOffer),
+    /// The sender has applied an entry that the cluster has lost.
+    Diverged,
 }
 
 /// Asks for the receiver's [`RaftPosition`].
@@ -159,9 +162,9 @@ pub(crate) struct RaftPosition {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Propose(pub Proposal);
 
-/// Asks the leader for a version that includes everything committed so far.
+/// Asks the leader for a version that includes everything committed so far. There is none for a diverged sender.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ConfirmVersion;
+pub(crate) struct ConfirmVersion(pub AppliedPosition);
 
 /// Asks a voter for the highest log index that it can have acknowledged.
 #[derive(Serialize, Deserialize)]

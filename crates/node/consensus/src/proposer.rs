@@ -146,7 +146,10 @@ impl Member {
             if self.get_leader().is_some_and(|leader| !self.is_node_live(leader)) {
                 return Err(RpcError::new("the leader does not answer"));
             }
-            let version = self.call_leader(ConfirmVersion, CONFIRMATION_TIMEOUT).await?;
+            let request = ConfirmVersion(self.get_applied_position());
+            let version = self.call_leader(request, CONFIRMATION_TIMEOUT).await?;
+            self.record_divergence(version.is_none())?;
+            let version = version.unwrap_or_default();
             self.store.wait_for_version(version).await;
             Ok(version)
         };
@@ -155,21 +158,23 @@ impl Member {
     }
 
     /// Returns whether a majority of the voters has no log entry beyond this node's state. Every
-    /// committed entry is in the log of one of them, so the state is then the latest.
+    /// committed entry is in the log of one of them, so the state is then the latest. If all of them end before
+    /// the state, they were rolled back.
     pub async fn confirm_version_without_leader(&self) -> bool {
         let (membership, version) = (self.get_membership(), self.get_state().version);
         // An unapplied membership may never commit.
-        if membership.log_id().is_none_or(|log_id| log_id.index > version) {
+        if membership.log_id().is_none_or(|log_id| log_id.index > version) || self.is_diverged.load(Ordering::Relaxed) {
             return false;
         }
         let read_index = |voter| async move { (voter, self.call(voter, ReadLastIndex, CONFIRMATION_TIMEOUT).await) };
         let mut replies: FuturesUnordered<_> = membership.voter_ids().map(read_index).collect();
-        let mut confirming_voters = BTreeSet::new();
+        let (mut confirming_voters, mut is_version_stored) = (BTreeSet::new(), false);
         while let Some((voter, last_index)) = replies.next().await {
+            is_version_stored |= last_index.as_ref().is_ok_and(|index| *index == version);
             confirming_voters.extend(last_index.is_ok_and(|index| index <= version).then_some(voter));
             let has_majority =
                 |voters: &BTreeSet<_>| voters.intersection(&confirming_voters).count() > voters.len() / 2;
-            if membership.get_joint_config().iter().all(has_majority) {
+            if is_version_stored && membership.get_joint_config().iter().all(has_majority) {
                 return true;
             }
         }

@@ -4,6 +4,7 @@ mod archived_state;
 mod bucket;
 mod damage;
 mod delayed_events;
+mod diverged_follower;
 mod faulty_proxy;
 mod formats;
 mod holds;

@@ -13,7 +13,7 @@ use serde_json::Value;
 use crate::harness::Workspace;
 
 /// Returns the rows of `cbb node list`.
-async fn list_nodes(workspace: &Workspace) -> Vec<Value> {
+pub async fn list_nodes(workspace: &Workspace) -> Vec<Value> {
     let mut list = workspace.run("node list --format json").await.parse_json();
     serde_json::from_value(list["nodes"].take()).unwrap()
 }

@@ -47,6 +47,18 @@ impl Log {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
     }
 
+    pub fn has_entry(&self, index: u64) -> bool {
+        self.entries.contains_key(&index)
+    }
+
+    /// Returns the index and the id of the last proposal up to `max_index`.
+    pub fn find_last_proposal(&self, max_index: u64) -> Option<(u64, u128)> {
+        self.entries.range(..=max_index).rev().find_map(|(index, entry)| match &entry.payload {
+            EntryPayload::Normal(proposal) => Some((*index, proposal.id)),
+            _ => None,
+        })
+    }
+
     /// Whether the log holds `id` or starts right after it.
     pub fn continues_from(&self, id: Option<LogId>) -> bool {
         self.purged == id || id.is_some_and(|id| self.entries.get(&id.index).is_some_and(|entry| entry.log_id == id))

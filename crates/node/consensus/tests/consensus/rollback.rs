@@ -38,3 +38,42 @@ async fn only_a_majority_whose_logs_lack_the_archived_state_is_rolled_back() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn follower_confirms_no_version_after_the_voters_were_rolled_back_without_it() {
+    for (seed, is_rolled_back) in (1..=4).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut cluster = Cluster::start(4, seed).await;
+        cluster.assert_convergence().await;
+        let voters = cluster.get_voters(1);
+        let follower = (1..=4).find(|id| !voters.contains(id)).unwrap();
+        let disks = Vec::from_iter(voters.iter().map(|id| (*id, cluster.copy_disk(*id))));
+        for index in 0..10 {
+            cluster.create_site(follower, &format!("lost-{index}")).await.unwrap();
+        }
+        cluster.isolate_node(follower);
+        voters.iter().for_each(|id| cluster.crash_node(*id));
+        for (id, disk) in disks {
+            match is_rolled_back {
+                true => cluster.restart_with_disk(id, disk),
+                false => cluster.start_node(id),
+            }
+        }
+        sleep_seconds(10).await;
+        cluster.heal_network();
+        // The voters' logs first end before the follower's, and then after it.
+        for site_count in [1, 20] {
+            sleep_seconds(10).await;
+            for index in 0..site_count {
+                cluster.create_site(*voters.first().unwrap(), &format!("new-{site_count}-{index}")).await.unwrap();
+            }
+            sleep_seconds(10).await;
+            let control = cluster.get_control(follower);
+            let verdicts = [
+                control.get_status().is_diverged,
+                control.confirm_version().await.is_err(),
+                !control.confirm_version_without_leader().await,
+            ];
+            assert_eq!(verdicts, [is_rolled_back; 3], "seed={seed} site_count={site_count}");
+        }
+    }
+}

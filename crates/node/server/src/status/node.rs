@@ -26,6 +26,7 @@ pub fn collect_node_status(node: &Node) -> NodeStatus {
         (archive.last_error.is_some(), "archiving or retention fails, so its disk is not freed; read its log"),
         (control.is_disk_failing, "it cannot write the control state; its disk is full, fails or hangs"),
         (control.stop_reason.is_some(), "its control plane has stopped; read its log, and restart it"),
+        (control.is_diverged, "its control state has changes that the voters lack, so they were rolled back"),
         (replica.is_clock_wrong, "its clock disagrees with the other nodes' clocks"),
         (!replica.is_time_confirmed, "no other node confirms its clock, so it issues no time"),
         (process::get_panic_count() > 0, "a task has panicked; read its log, and restart it"),

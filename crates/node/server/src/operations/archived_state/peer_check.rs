@@ -39,7 +39,9 @@ pub(super) fn start(node: &Arc<Node>) {
     // Passing on a peer's result lets it outlast a rolling restart, also the one that adds an archive.
     crate::operations::register(node, |node, HasExcludedRollback { has_archive }| async move {
         let (state, is_configured) = (node.control.get_state(), node.history.state_archiver.objects.is_some());
-        Ok(has_evidence(&node) || (!has_archive && !is_configured && state.archive_id.is_none() && state.version > 0))
+        let is_exempt = !has_archive && !is_configured && state.archive_id.is_none() && state.version > 0;
+        // The voters can have been rolled back while this node kept running.
+        Ok((has_evidence(&node) || is_exempt) && node.control.confirm_version().await.is_ok())
     });
     // An empty or old disk does not show whether the cluster has adopted the archive.
     if node.history.state_archiver.objects.is_some() {
