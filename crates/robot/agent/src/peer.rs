@@ -8,6 +8,8 @@ use cbb_format::NameHash;
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_platform::{Clock, Platform, SystemClock};
 use parking_lot::Mutex;
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 use serde::{Deserialize, Serialize};
 
 use crate::pipe_holders::read_process_start;
@@ -27,6 +29,9 @@ pub(crate) struct Peer {
     program: String,
     /// Tells concurrent processes of one program and user apart.
     instance_number: usize,
+    /// The process had exited before its command line was read, so `program` is not that of its other runs.
+    #[serde(skip)]
+    pub is_program_unknown: bool,
 }
 
 /// The processes that have a connection, or had one and still run. Each keeps its instance number.
@@ -81,9 +86,15 @@ impl Peers {
     }
 
     pub(crate) fn add_peer(&self, process_id: i32, user_id: u32) -> Arc<Peer> {
-        let read_attribute = |name| fs::read(format!("/proc/{process_id}/{name}")).unwrap_or("unknown".into());
-        let process_name = String::from_utf8_lossy(&read_attribute("comm")).trim_end().replace(char::is_control, "?");
-        let digest = u32::from_le_bytes(NameHash::new(&String::from_utf8_lossy(&read_attribute("cmdline"))).0);
+        let read_attribute = |name| fs::read(format!("/proc/{process_id}/{name}")).ok();
+        let decode_text =
+            |bytes: Option<Vec<u8>>| bytes.map_or("unknown".into(), |it| String::from_utf8_lossy(&it).into_owned());
+        let process_name = decode_text(read_attribute("comm")).trim_end().replace(char::is_control, "?");
+        let command_line = read_attribute("cmdline");
+        // A zombie's command line is empty. A hidden process, or one of another namespace with the id 0, is `unknown` in every run.
+        let is_reaped = || Pid::from_raw(process_id).is_some_and(|id| test_kill_process(id) == Err(Errno::SRCH));
+        let is_program_unknown = command_line.as_ref().map_or_else(is_reaped, Vec::is_empty);
+        let digest = u32::from_le_bytes(NameHash::new(&decode_text(command_line)).0);
         let program = format!("{process_name} command={digest:08x}");
 
         let (start_ticks, mut peers) = (read_start_ticks(process_id), self.0.lock());
@@ -95,7 +106,15 @@ impl Peers {
         }
         let is_free = |number: &usize| instances.iter().all(|peer| peer.instance_number != *number);
         let instance_number = (1..).find(is_free).expect("the range is unbounded");
-        let peer = Arc::new(Peer { process_name, process_id, start_ticks, user_id, program, instance_number });
+        let peer = Arc::new(Peer {
+            process_name,
+            process_id,
+            start_ticks,
+            user_id,
+            program,
+            instance_number,
+            is_program_unknown,
+        });
         peers.push(peer.clone());
         peer
     }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use cbb_client::{Arrival, ClientError, Event, Omissions, RecordError, Robot, RobotStatus};
 use cbb_format::Citation;
+use cbb_format::system::is_system_type;
 
 use crate::inputs::{InputTable, InputWatchdog, MAX_INPUT_COUNT, OpenInput};
 use crate::lines::{Line, LineSplitter};
@@ -73,6 +74,7 @@ impl Session {
             is_spool_stalled: false,
             is_loss_file_stalled: false,
             backlog_time: None,
+            unattributed_value_count: 0,
             waiting_commands: None,
             execution_time: 0,
         };
@@ -174,6 +176,9 @@ impl Drop for Session {
         if let Some(time) = self.line_arrival.map(|arrival| arrival.earliest).or(self.stream.find_loss_start()) {
             self.executor.robot.report_loss_since(time);
         }
+        if self.executor.unattributed_value_count > 1 {
+            self.executor.robot.report_loss_since(self.executor.robot.get_monotonic_time());
+        }
     }
 }
 
@@ -198,6 +203,9 @@ struct RequestExecutor {
     is_loss_file_stalled: bool,
     /// The monotonic time of the last event, if the client can have queued further ones.
     backlog_time: Option<u64>,
+    /// The number of retained events whose default source is unknown. They replace no earlier value, and no later
+    /// one replaces them, so a loss follows the first and the last.
+    unattributed_value_count: u64,
     /// The number of last requests that are commands and waited behind another request, and the arrival of the first.
     waiting_commands: Option<(usize, u64)>,
     /// The monotonic time at which the last request had been executed.
@@ -273,8 +281,16 @@ impl RequestExecutor {
         self.is_loss_file_stalled = tokio::time::timeout(timeout, self.robot.store_pending_state()).await.is_err();
     }
 
-    fn record_event(&self, request: ParsedRequest, arrival: Arrival) -> Result<Response, RequestError> {
+    fn record_event(&mut self, request: ParsedRequest, arrival: Arrival) -> Result<Response, RequestError> {
         let mut omissions = request.omissions;
+        let is_value = request.retained && request.event_type.as_deref().is_some_and(|name| !is_system_type(name));
+        if is_value && request.source.is_none() && self.peer.as_ref().is_some_and(|peer| peer.is_program_unknown) {
+            self.unattributed_value_count += 1;
+            if self.unattributed_value_count == 1 {
+                omissions
+                    .add("source", "the process that connected has exited, so a retained event must name its source");
+            }
+        }
         let peer_source =
             self.peer.as_ref().map(|peer| peer.format_source(request.source.as_deref(), request.retained));
         let event = Event {

@@ -1,5 +1,7 @@
 //! Schemas and retained events of clients while the agent is stalled.
 
+use std::io::Write;
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use cbb_agent::Recorder;
@@ -7,10 +9,11 @@ use cbb_client::Event;
 use cbb_format::ChannelSchema;
 use jiff::Timestamp;
 use rustix::process::Signal;
+use serde_json::json;
 
 use super::inputs::{connect_recorder, pause_agent, start_cluster_with_cart};
-use super::{TIMEOUT, send_signal, start_socket_agent, stop_socket_agent};
-use crate::harness::TestCluster;
+use super::{TIMEOUT, list_reasons_at, send_signal, start_socket_agent, stop_socket_agent};
+use crate::harness::{TestCluster, list_field, wait_until};
 use crate::robot_session::*;
 
 fn create_schema(message_encoding: &str) -> ChannelSchema {
@@ -86,4 +89,37 @@ async fn resends_a_schema_that_was_unanswered_when_the_connection_ended() {
     assert!(recorder.close(TIMEOUT).unwrap());
     stop_socket_agent(agent).await;
     assert_eq!(list_drive_entries(&cluster, start).await, ["v1", "v2", "message"]);
+}
+
+#[tokio::test]
+async fn names_retained_values_that_an_exited_client_can_have_replaced() {
+    let cluster = start_cluster_with_cart().await;
+    let (agent, recorder) = (start_socket_agent(&cluster).await, connect_recorder(&cluster));
+    recorder.record(&Event { event_type: "config", retained: true, ..Event::default() }).unwrap();
+    assert!(recorder.close(TIMEOUT).unwrap());
+    for source in [Some("planner"), None] {
+        pause_agent(&agent).await;
+        let line = format!("{}\n", json!({"type": "config", "retained": true, "source": source}));
+        let (path, mut client) = (cluster.get_path("agent.sock"), tokio::process::Command::new("true"));
+        // SAFETY: the closure makes only async-signal-safe calls.
+        unsafe { client.pre_exec(move || UnixStream::connect(&path)?.write_all(line.as_bytes())) };
+        assert!(client.status().await.unwrap().success());
+        send_signal(&agent, Signal::CONT);
+        // A delay can declare a loss too, but it counts no event as refused.
+        wait_until("the event is saved", async || {
+            let answer = run_query(&cluster, &select_since(Timestamp::now())).await;
+            (answer["events"].as_array().unwrap().len() == if source.is_some() { 2 } else { 3 }).then_some(())
+        })
+        .await;
+        let status = cluster.run("agent status --socket agent.sock").await.parse_json();
+        assert_eq!(status["refused_event_count"], u64::from(source.is_none()));
+    }
+    wait_until("the window follows the loss", async || {
+        let time = Timestamp::now();
+        list_reasons_at(&cluster, time, "").await.is_empty().then_some(())?;
+        let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time}")).await;
+        list_field(&answer["findings"], "kind").contains(&"retained_unconfirmed").then_some(())
+    })
+    .await;
+    stop_socket_agent(agent).await;
 }
