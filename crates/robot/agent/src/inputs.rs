@@ -23,7 +23,7 @@ struct InputStatus {
     end_time: Option<u64>,
     /// Set if the last connection ended without closing the input.
     failure: Option<LostInput>,
-    /// The relay that opened it last.
+    /// As in [`RelayNames`].
     relay: Option<String>,
     /// Set if the last connection closed the input.
     closed_at: Option<Instant>,
@@ -50,6 +50,17 @@ impl Inputs {
         self.statuses.iter().map(|(name, status)| (name.clone(), status.end_time)).chain(earlier).collect()
     }
 
+    /// Adds the input `name`, and the relay that had it before, to the relay of `first_input`.
+    fn merge_relays(&mut self, name: &str, first_input: &str) {
+        let get_relay = |input| self.statuses.get(input).and_then(|status| status.relay.clone());
+        let (previous, relay) = (get_relay(name), get_relay(first_input).unwrap_or_else(|| first_input.into()));
+        for (input, status) in &mut self.statuses {
+            if input == name || (previous.is_some() && status.relay == previous) {
+                status.relay = Some(relay.clone());
+            }
+        }
+    }
+
     /// Returns the relays that are expected after a reboot at `time`.
     fn list_expected_relays(&self, time: Instant) -> RelayNames {
         let is_expected = |status: &InputStatus| status.closed_at.is_none_or(|it| time < it + RELAY_REMOVAL_DELAY);
@@ -70,7 +81,7 @@ pub struct InputTable {
 /// An input with a connection. Dropping it without [`OpenInput::close`] is a failure.
 pub(crate) struct OpenInput {
     name: String,
-    /// As in [`RelayNames`].
+    /// The first input of its connection.
     pub relay: String,
     robot: Robot,
     table: InputTable,
@@ -131,7 +142,8 @@ impl InputTable {
             robot.report_loss_since(end_time);
         }
         (status.connection_count, status.failure) = (status.connection_count + 1, None);
-        (status.relay, status.closed_at) = (Some(relay.clone()), None);
+        status.closed_at = None;
+        inputs.merge_relays(&name, &relay);
         self.start_write();
         OpenInput {
             name,

@@ -9,7 +9,8 @@ use cbb_client::{LostInput, Robot};
 /// It exceeds systemd's default timeout for stopping a service.
 pub(crate) const RELAY_REMOVAL_DELAY: Duration = Duration::from_secs(120);
 
-/// The relay of each input. A relay is a connection, and is named after its first input.
+/// The relay of each input, which is named after one of its inputs. Connections that share an input are one relay,
+/// because a relay that restarts can have other inputs than before.
 pub(crate) type RelayNames = HashMap<String, String>;
 
 /// Makes the robot incomplete until each relay has opened one of its inputs.

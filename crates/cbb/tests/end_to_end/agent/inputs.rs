@@ -540,13 +540,7 @@ async fn boot_in_which_a_relay_never_starts_is_incomplete() {
 #[tokio::test]
 async fn boot_is_covered_once_each_relay_has_opened_any_of_its_inputs() {
     let cluster = start_cluster_with_cart().await;
-    let start_relay = |names: &[&str]| {
-        let recorder = connect_recorder(&cluster);
-        for name in names {
-            recorder.open_input((*name).into(), TIMEOUT).unwrap();
-        }
-        recorder
-    };
+    let start_relay = |names: &[&str]| connect_relay(&cluster, names);
     let agent = start_socket_agent(&cluster).await;
     let relays = [start_relay(&["/odom", "/scan"]), start_relay(&["can0"])];
     stop_socket_agent(agent).await;
@@ -562,6 +556,52 @@ async fn boot_is_covered_once_each_relay_has_opened_any_of_its_inputs() {
     let _second_relay = start_relay(&["can0"]);
     get_covered_time(&cluster).await;
     stop_socket_agent(agent).await;
+}
+
+#[tokio::test]
+async fn relay_that_restarts_with_fewer_inputs_is_expected_once_after_a_reboot() {
+    for is_overlapping in [false, true] {
+        let cluster = start_cluster_with_cart().await;
+        let agent = start_socket_agent(&cluster).await;
+        let old_relay = connect_relay(&cluster, &["/odom", "/scan"]);
+        let new_relay = is_overlapping.then(|| connect_relay(&cluster, &["/map", "/scan"]));
+        old_relay.execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
+        let new_relay = new_relay.unwrap_or_else(|| connect_relay(&cluster, &["/map", "/scan"]));
+        stop_socket_agent(agent).await;
+        drop(new_relay);
+        change_clock_of_inputs(&cluster);
+
+        let agent = start_socket_agent(&cluster).await;
+        wait_for_reasons(&cluster, &["overflow"]).await;
+        let _relay = connect_relay(&cluster, &["/map"]);
+        get_covered_time(&cluster).await;
+        stop_socket_agent(agent).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the boot without the second relay is covered")]
+async fn known_issue_missing_relay_that_shares_an_input_is_incomplete() {
+    let cluster = start_cluster_with_cart().await;
+    let agent = start_socket_agent(&cluster).await;
+    let relays = [connect_relay(&cluster, &["/scan", "/odom"]), connect_relay(&cluster, &["/camera", "/odom"])];
+    stop_socket_agent(agent).await;
+    drop(relays);
+    change_clock_of_inputs(&cluster);
+
+    let agent = start_socket_agent(&cluster).await;
+    let _first_relay = connect_relay(&cluster, &["/scan", "/odom"]);
+    let reasons = list_reasons_at(&cluster, get_covered_time(&cluster).await, "").await;
+    stop_socket_agent(agent).await;
+    assert!(!reasons.is_empty(), "the boot without the second relay is covered");
+}
+
+fn connect_relay(cluster: &TestCluster, names: &[&str]) -> Recorder {
+    let recorder = connect_recorder(cluster);
+    for name in names {
+        recorder.open_input((*name).into(), TIMEOUT).unwrap();
+    }
+    recorder
 }
 
 /// Returns once the agent has stored its open input.
