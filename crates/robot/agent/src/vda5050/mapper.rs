@@ -79,6 +79,8 @@ struct Vehicle {
     can_have_missed_message: bool,
     /// Whether that can be an order, which any order until the next state can repeat.
     can_have_missed_order: bool,
+    /// Whether a state has arrived in this run.
+    has_reported_state: bool,
     alarms: Alarms,
 }
 
@@ -283,7 +285,9 @@ impl MessageMapper {
             if has_loss && name == "order" {
                 vehicle.mark_orders_ambiguous();
             }
-            vehicle.can_have_missed_order |= name == "order" && vehicle.can_have_missed_message && !is_next;
+            let follows_unknown_message = !vehicle.has_reported_state && header_id.is_some_and(|id| id > 0);
+            vehicle.can_have_missed_order |=
+                name == "order" && !is_next && (vehicle.can_have_missed_message || follows_unknown_message);
         }
         let event = Event { event_type: &format!("vda5050.{name}"), pose: read_pose(&document), ..*event };
         if TIMED_TOPICS.as_flattened().contains(&name)
@@ -295,7 +299,7 @@ impl MessageMapper {
             let citation = order.and_then(|key| vehicle.match_order(key, sink)).map(Citation::from);
             vehicle.continuity.handle_state(message.received_at, sink);
             (vehicle.can_have_missed_message, vehicle.can_have_missed_order) = (false, false);
-            self.has_heard_state = true;
+            (self.has_heard_state, vehicle.has_reported_state) = (true, true);
             let citation = sink.record_event(&Event { citations: citation.as_slice(), ..event }).map(Citation::from);
             vehicle.alarms.record_state_changes(&document, &Event { citations: citation.as_slice(), ..event }, sink);
         } else {

@@ -432,3 +432,11 @@ fn cites_no_order_that_can_repeat_a_missed_one() {
         assert_eq!(fixture.output.lines.last().unwrap().contains("cites"), is_cited, "{earlier:?}, {later:?}");
     }
 }
+
+#[test]
+fn cites_no_order_that_can_repeat_one_from_before_the_first_state() {
+    let other_state = ("state", json!({"headerId": 0}));
+    assert_eq!(list_lines(&[create_order(2), create_state(1)]), ["order", "state"]);
+    assert_eq!(list_lines(&[create_order(0), create_state(1)]), ["order", "state cites=0"]);
+    assert_eq!(list_lines(&[other_state, create_order(2), create_state(1)]), ["state", "order", "state cites=1"]);
+}
