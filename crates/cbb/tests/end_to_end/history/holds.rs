@@ -259,7 +259,9 @@ async fn hold_keeps_the_history_before_a_first_zone() {
 
 #[tokio::test]
 async fn retention_deletes_nothing_until_every_disk_has_returned_its_holds() {
-    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    // The fourth node has no vote, so the others elect a leader without it.
+    let cluster = TestCluster::start_with(4, DIRECTORY_ARCHIVE).await;
+    crate::robot_session::enroll_robot(&cluster, "cart").await;
     Incident::record(&cluster, &[json!({"type": "lidar", "payload": 1})]).await;
     cluster.run("retention set --type lidar --max-age 1s").await.assert_success();
     archive_everything(&cluster).await;
@@ -267,7 +269,7 @@ async fn retention_deletes_nothing_until_every_disk_has_returned_its_holds() {
     crate::investigation::wait_for_event_age(&cluster, "--robot cart", 2).await;
     cluster.nodes.stop().await.unwrap();
     restore_directories(&cluster, 0).await;
-    futures::future::try_join_all((0..2).map(|index| cluster.nodes.start_node(index))).await.unwrap();
+    futures::future::try_join_all((0..3).map(|index| cluster.nodes.start_node(index))).await.unwrap();
     wait_until("the pass is refused", async || {
         let output = cluster.run("retention apply").await;
         assert_eq!(cluster.run("retention list --format json").await.stdout.matches("redacted_events").count(), 0);
@@ -275,7 +277,7 @@ async fn retention_deletes_nothing_until_every_disk_has_returned_its_holds() {
     })
     .await;
 
-    cluster.nodes.start_node(2).await.unwrap();
+    cluster.nodes.start_node(3).await.unwrap();
     wait_until("the pass deletes the payload", async || {
         cluster.run("retention apply").await;
         cluster.run("retention list --format json").await.stdout.contains("redacted_events").then_some(())
