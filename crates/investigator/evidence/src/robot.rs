@@ -32,6 +32,8 @@ pub struct DecodedRobot {
     pub(crate) streamed: Option<Box<StreamedEntries>>,
     /// The argument of each [`Self::add_skipped_entries`].
     pub(crate) skipped: Vec<(ChainId, SkippedEntries)>,
+    /// `Some` if [`Self::trim_to_scope`] has removed a stream.
+    pub(crate) untrimmed: Option<std::sync::Arc<crate::bundle::scope_trimming::UntrimmedRobot>>,
     options: DecodeOptions,
     clock_error_bound_ns: i64,
 }
@@ -131,6 +133,7 @@ impl DecodedRobot {
             ordered_chains: Vec::new(),
             streamed: None,
             skipped: Vec::new(),
+            untrimmed: None,
             options,
             clock_error_bound_ns: 0,
         };
@@ -152,7 +155,8 @@ impl DecodedRobot {
     pub fn add_batches(&mut self, header: &EvidenceHeader, batches: Vec<SegmentBatch>) -> Result<(), EvidenceError> {
         self.segments.reserve_exact(batches.iter().map(|batch| batch.0.len()).sum());
         batches.into_iter().for_each(|batch| self.segments.extend(batch.0));
-        self.relink(header)
+        self.relink(header)?;
+        self.restore_cited_streams(header)
     }
 
     /// Adds `defects`, and returns whether any is new. The next [`Self::add_batches`] evaluates them.

@@ -158,6 +158,37 @@ async fn scoped_bundle_keeps_a_chain_of_the_next_site_that_declares_a_loss_in_it
 }
 
 #[tokio::test]
+async fn scoped_robot_stays_covered_if_a_chain_of_its_next_site_is_cited() {
+    let cluster = start_two_sites("plant").await;
+    cluster.run("robot enroll gate --site plant --robot-dir gate").await.assert_success();
+    record_event(&cluster, "gate", json!({"type": "start"})).await;
+    record_event(&cluster, "cart", json!({"type": "start"})).await;
+    separate_intervals().await;
+    let start = Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "park"})).await;
+    move_cart(&cluster, "yard").await;
+    record_with(&cluster, "cart", "", &[]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+    // The target is not in the first segment of its chain.
+    for _ in 0..3 {
+        record_with(&cluster, "cart", "", &[]).await;
+    }
+    let target = record_event(&cluster, "cart", json!({"type": "signal"})).await;
+    record_event(&cluster, "gate", json!({"type": "reaction", "citations": [target["token"]]})).await;
+    let window = close_window(&cluster, start, &["cart", "gate"]).await;
+    std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+    record_event(&cluster, "cart", json!({"type": "yard_collision"})).await;
+
+    let types = export_scoped_types(&cluster, &window).await;
+    assert!(types.contains("reaction") && !types.contains("yard_collision"), "{types:?}");
+    for source in [&window, &format!("{window} --config plant.toml"), OFFLINE] {
+        let answer = run_query(&cluster, source).await;
+        assert_eq!(answer["covered"], json!(["cart", "gate"]), "{source}: {}", answer["incomplete"]);
+    }
+}
+
+#[tokio::test]
 async fn later_chain_is_read_only_for_its_first_pose_or_a_declared_loss() {
     let cluster = start_two_sites("plant").await;
     record_event(&cluster, "cart", create_pose_event("park", -30)).await;

@@ -11,7 +11,7 @@ mod registry_section;
 mod report;
 mod robot_section;
 mod roster;
-mod scope_trimming;
+pub(crate) mod scope_trimming;
 mod section_evaluator;
 mod verifier;
 mod version;

@@ -1,6 +1,7 @@
 //! Removes the entries of other sites that were read only because they share a record or a run with needed ones.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use cbb_causality::{EntryKind, EntryTime, Window};
 use cbb_format::{ChainId, FormatError, SequenceRange, StreamClass, system};
@@ -10,6 +11,16 @@ use crate::chain::{Branch, find_entry};
 use crate::segment::LoadedSegment;
 use crate::{DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment, FindingRecord, SiteScope};
 
+type Stream = (ChainId, StreamClass);
+
+/// A robot as it was before [`DecodedRobot::trim_to_scope`] removed `removed_streams`.
+#[derive(Debug)]
+pub(crate) struct UntrimmedRobot {
+    robot: DecodedRobot,
+    scope: SiteScope,
+    removed_streams: Vec<Stream>,
+}
+
 impl DecodedRobot {
     /// Removes the entries outside `scope` at the start of each segment, unless the answer needs them. A bundle has the
     /// header of every entry of a segment, and a segment of backlog can reach minutes before a move.
@@ -17,7 +28,52 @@ impl DecodedRobot {
         if self.coverage.is_none() || self.presence.is_some() {
             return Ok(());
         }
-        self.remove_later_streams(header, scope)?;
+        let has_later_branch = self.branches.iter().any(|branch| self.is_later_branch(header, scope, branch));
+        let original = has_later_branch.then(|| self.clone());
+        self.trim_entries(header, scope, &[])?;
+        if let Some(robot) = original {
+            let streams = robot.branches.iter().map(|branch| (branch.chain, branch.class));
+            let removed_streams = Vec::from_iter(streams.filter(|stream| !self.has_stream(*stream)));
+            if !removed_streams.is_empty() {
+                self.untrimmed = Some(Arc::new(UntrimmedRobot { robot, scope: scope.clone(), removed_streams }));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the entries that date a removed stream of which a segment was loaded again, as for a citation, if they
+    /// change the answer. Without them, the stream starts with a hole that has no lower bound.
+    pub(crate) fn restore_cited_streams(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
+        let Some(untrimmed) = self.untrimmed.clone() else { return Ok(()) };
+        let cited_streams = Vec::from_iter(untrimmed.removed_streams.iter().copied().filter(|it| self.has_stream(*it)));
+        if cited_streams.is_empty() || self.has_excerpts() {
+            return Ok(());
+        }
+        let (mut needed, mut restored) = (untrimmed.robot.clone(), self.clone());
+        needed.trim_entries(header, &untrimmed.scope, &cited_streams)?;
+        let has_new_entry = |loaded: &&LoadedSegment| {
+            (0..loaded.decoded.get_entry_count()).any(|row| self.find_target(&loaded.decoded.get_token(row)).is_none())
+        };
+        restored.segments.extend(needed.segments.iter().filter(has_new_entry).cloned());
+        restored.relink(header)?;
+        if !self.has_spans_and_times_of(&restored) {
+            *self = restored;
+        }
+        Ok(())
+    }
+
+    fn has_stream(&self, stream: Stream) -> bool {
+        self.branches.iter().any(|branch| (branch.chain, branch.class) == stream)
+    }
+
+    /// Removes the later streams except `kept_streams`, and then the unneeded start of each segment.
+    fn trim_entries(
+        &mut self,
+        header: &EvidenceHeader,
+        scope: &SiteScope,
+        kept_streams: &[Stream],
+    ) -> Result<(), EvidenceError> {
+        self.remove_later_streams(header, scope, kept_streams)?;
         if !scope.excludes_any_entry(self) {
             return Ok(());
         }
@@ -35,15 +91,23 @@ impl DecodedRobot {
 
     /// Removes each chain, salvaged tail and revoked stream that began after the window and can be of another site, unless
     /// the answer depends on it. An index cannot date such a stream, so its start is read for every earlier window.
-    fn remove_later_streams(&mut self, header: &EvidenceHeader, scope: &SiteScope) -> Result<(), EvidenceError> {
+    fn remove_later_streams(
+        &mut self,
+        header: &EvidenceHeader,
+        scope: &SiteScope,
+        kept_streams: &[Stream],
+    ) -> Result<(), EvidenceError> {
         // A chain is dated by its predecessor, so it is removed before that.
         let mut chains = Vec::from_iter(self.record.chains.iter().map(|chain| chain.id));
         chains.sort_by_key(|chain| Reverse(self.ordered_chains.iter().position(|it| it.id == *chain)));
         for chain in chains {
             for class in [None, Some(StreamClass::Unsealed), Some(StreamClass::AfterRevocation)] {
-                let is_removed = |stream: (ChainId, StreamClass)| stream == (chain, class.unwrap_or(stream.1));
+                let is_removed = |stream: Stream| stream == (chain, class.unwrap_or(stream.1));
                 let mut branches = self.branches.iter().filter(|it| is_removed((it.chain, it.class))).peekable();
-                if branches.peek().is_none() || !branches.all(|branch| self.is_later_branch(header, scope, branch)) {
+                if kept_streams.iter().copied().any(is_removed)
+                    || branches.peek().is_none()
+                    || !branches.all(|branch| self.is_later_branch(header, scope, branch))
+                {
                     continue;
                 }
                 let is_kept = |loaded: &&LoadedSegment| {

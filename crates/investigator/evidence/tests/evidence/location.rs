@@ -141,10 +141,11 @@ fn first_location_stands_for_at_most_five_seconds_before_it() {
 
 #[test]
 fn answer_has_the_last_pose_of_each_selected_robot_and_vehicle() {
-    let selection = Selection { robots: to_strings(&["bridge", "left-earlier", "new-chain"]), ..select_dock() };
-    let answer = evaluate_all(&record_locations(), selection);
+    let robots = to_strings(&["bridge", "left-earlier", "new-chain", "restarted"]);
+    let answer = evaluate_all(&record_locations(), Selection { robots, ..select_dock() });
+    assert_eq!(answer.get_summary().selected, ["bridge", "new-chain", "restarted"]);
     let poses = answer.get_summary().last_poses.iter().map(|it| (&*it.robot, it.vehicle.as_deref(), it.pose.x_mm));
-    let expected = [("bridge", Some("acme/1"), 2000), ("bridge", Some("acme/2"), 50_000)];
+    let expected = [("bridge", Some("acme/1"), 2000), ("bridge", Some("acme/2"), 50_000), ("restarted", None, 2000)];
     assert_eq!(Vec::from_iter(poses), expected);
 }
 
