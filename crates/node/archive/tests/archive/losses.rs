@@ -300,6 +300,17 @@ async fn copy_of_a_destroyed_block_of_a_fork_is_served() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copy_of_a_destroyed_block_is_stored_and_served_if_both_branches_share_its_object() {
+    let chain = TestChain::generate(0, 1000);
+    let records = [build_two_blocks(&chain), vec![chain.fork_at(900).build_record(900, 999)]].concat();
+    let node = open_with_destroyed_block(records.clone()).await;
+    let outcomes = node.store.insert(vec![records[0].clone()], Priority::Bulk).await.unwrap();
+    assert_eq!(outcomes, [InsertOutcome::Stored]);
+    let expected = collect_ranges(records[..1].iter().chain(&records[5..]));
+    assert_eq!(collect_ranges(&read_stream(&node.store, &chain.stream).await.unwrap()), expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn copy_of_one_branch_replaces_no_intact_block_of_another() {
     let chain = TestChain::generate(0, 1000);
     let (trunk, branch) = (build_two_blocks(&chain), build_two_blocks(&chain.fork_at(100))[1..].to_vec());
