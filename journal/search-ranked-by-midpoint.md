@@ -30,8 +30,14 @@ entries on, the search names the robot that it cannot order as `time_unknown`.
 **What failed.** Ranking an estimate of over 5 s by its middle: events of its first half were still displaced, and so were all beside a boot without a lower bound. Counting only matches
 whose `earliest` is in the scanned time would have loaded a whole boot, however large, and does not settle an oldest-first list.
 
-**Cost.** A search that lists a match with a wide interval scans up to eight times, and evaluates up to 131,000 candidates. Not timed.
+The first version of this fix scanned up to the `latest` of every listed match. An independent test, by a model, showed that one unanchored match then took an oldest-first search of the
+archive from 0.15 s to 35 s, named a covered robot, and listed nothing after a timeout. A match waits only for those with a smaller `hlc`, so replicas now report a lower bound on the `hlc` of what they omit.
+A search also stops repeating after an eighth of its timeout, and keeps the previous list if a repetition times out.
 
-**Not covered.** A match that cites a dropped one waits for every listed match with a smaller `hlc` than the token's. That could swap two matches whose intervals overlap, if one robot's `hlc` lags. No test has shown it.
+Extended seed 21 showed two swapped matches in a newest-first list. One known way is now checked by `find_delayed_citation`: a match that cites an omitted one waits for every listed match with a
+smaller `hlc` than the token's. That seed was not traced, since its schedule changed with the code.
 
-**Test.** `limited_search_is_a_prefix_of_the_unlimited_one`, `large_unanchored_boot_displaces_no_match_or_is_named`, and `check_limited_searches` in each extended seed.
+**Cost.** A search that lists a match with a wide interval, while another robot's `hlc` lags behind that match's, scans up to eight times and evaluates up to 131,000 candidates.
+
+**Test.** `limited_search_is_a_prefix_of_the_unlimited_one`, `large_unanchored_boot_displaces_no_match_or_is_named`, `early_unanchored_match_is_first_however_many_matches_it_overlaps`,
+`citation_of_an_omitted_match_does_not_reorder_the_last_matches`, and `check_limited_searches` in each extended seed.

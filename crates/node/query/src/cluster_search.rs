@@ -22,10 +22,20 @@ use crate::{EventList, QueryError, Search, SearchOutput};
 
 /// A count evaluates its deferred matches in batches of one part in this many of the query memory.
 const MEMORY_SHARE: u64 = 8;
-/// A search that has enough matches is not repeated for their order once it has this many candidates, or has loaded
-/// [`MAX_ORDERED_ENTRIES`]. It names the robot whose match it cannot order.
+/// A search that has enough matches is not repeated for their order once it has this many candidates, has loaded
+/// [`MAX_ORDERED_ENTRIES`], or has used one part in [`ORDERING_TIMEOUT_SHARE`] of its timeout. It names the robot whose match it cannot order.
 const MAX_ORDERED_CANDIDATES: usize = 1 << 15;
 const MAX_ORDERED_ENTRIES: u64 = 1 << 19;
+const ORDERING_TIMEOUT_SHARE: u32 = 8;
+
+/// The result of evaluating the candidates of one scan.
+enum Round {
+    /// Too many candidates lie outside the window or past the scanned time.
+    TooFewMatches,
+    /// Further candidates can change the order of the list, which names that robot. It stands if their scan times out.
+    Provisional((Answer, EventList)),
+    Final((Answer, EventList)),
+}
 
 /// Returns the events of `answer` at `positions`. An entry that is saved in several classes has only the strongest.
 fn iter_events<'a>(answer: &'a Answer, positions: &StreamSequences) -> impl Iterator<Item = Event<'a>> {
@@ -77,24 +87,29 @@ impl Session {
             SearchOutput::Events { limit, .. } => limit + 1 + limit / 8,
             SearchOutput::Counts(_) => 0,
         };
+        let mut provisional_result = None;
         loop {
             let outcome = self.scan_sites(search, candidate_count, deadline).await?;
-            if let Some(result) = self.load_matches(search, &sites, outcome, deadline).await? {
+            if let Some(result) = provisional_result.take_if(|_| outcome.is_timed_out) {
                 return Ok(result);
+            }
+            match self.load_matches(search, &sites, outcome, deadline).await? {
+                Round::Final(result) => return Ok(result),
+                Round::Provisional(result) => provisional_result = Some(result),
+                Round::TooFewMatches => {}
             }
             candidate_count *= 4;
         }
     }
 
     /// Lists the matches among the candidates of `outcome`, which replicas chose by their estimates of times.
-    /// Returns `None` if there can be further candidates, and those can change the list.
     async fn load_matches(
         &self,
         search: &Search,
         sites: &[&Site],
         mut outcome: ScanOutcome,
         deadline: Instant,
-    ) -> Result<Option<(Answer, EventList)>, QueryError> {
+    ) -> Result<Round, QueryError> {
         let (best, found_positions) = (&outcome.best, collect_positions(&outcome.best.matches));
         let truncated_groups = if outcome.is_timed_out { Vec::new() } else { best.list_truncated_groups() };
         let mut positions = found_positions.clone();
@@ -102,7 +117,9 @@ impl Session {
             add_predecessors(&mut positions);
         }
         let mut loader = self.load_positions(sites[0], &positions).await?;
-        let can_refine_order = best.limit < MAX_ORDERED_CANDIDATES && loader.count_entries() < MAX_ORDERED_ENTRIES;
+        let can_refine_order = best.limit < MAX_ORDERED_CANDIDATES
+            && loader.count_entries() < MAX_ORDERED_ENTRIES
+            && Instant::now() + search.timeout - search.timeout / ORDERING_TIMEOUT_SHARE < deadline;
         let selection = search.selections[0].clone();
         let absent_types = loader.inspect_robots(move |_, robots| selection.list_absent_types(robots)).await;
         let unknown_types = self.list_names_unknown_everywhere(sites, NameField::Type, absent_types).await?;
@@ -143,26 +160,26 @@ impl Session {
                 let scanned_count = found.clone().filter(|(event, _)| event.entry_interval().overlaps(*window)).count();
                 found.count().min(scanned_count + 1)
             };
+            let mut is_provisional = false;
             if let SearchOutput::Events { limit, is_newest_first } = search.output
                 && !truncated_groups.is_empty()
             {
                 if truncated_groups.iter().any(|group| count_found(group) <= limit) {
-                    return Ok(None);
+                    return Ok(Round::TooFewMatches);
                 }
                 let mut events = Vec::from_iter(matches.iter().map(|(event, _)| *event));
                 if is_newest_first {
                     events.reverse();
                 }
-                let prefix = find_exact_prefix(&events, &outcome.best);
-                match prefix.uncertain_index.filter(|_| prefix.length < limit) {
-                    Some(_) if can_refine_order => return Ok(None),
-                    Some(index) => fields.add_robot(events[index].robot(), Reason::TimeUnknown.as_str()),
-                    None => {}
+                let prefix = find_exact_prefix(&events, &outcome.best, outcome.min_omitted_hlc);
+                if let Some(index) = prefix.uncertain_index.filter(|_| prefix.length < limit) {
+                    fields.add_robot(events[index].robot(), Reason::TimeUnknown.as_str());
+                    is_provisional = can_refine_order;
                 }
             }
             let list = search.create_list(SearchFields { unknown_types, ..fields }, matches, counts);
             answer.mark_as_outer_context(list.get_ids());
-            Ok(Some((answer, list)))
+            Ok(if is_provisional { Round::Provisional((answer, list)) } else { Round::Final((answer, list)) })
         };
         self.platform.run_blocking(WorkClass::Query, list_matches).await
     }

@@ -125,7 +125,7 @@ impl Service {
             && Instant::now() < context.deadline
             && context.row_count.load(Ordering::Relaxed) < MAX_REPLY_ROW_COUNT
         {
-            let Progress { blocks, rest, unreadable, expiry } =
+            let Progress { blocks, rest, unreadable, expiry, .. } =
                 self.read_next_blocks(vec![(filter.clone(), range)], window, false).await.remove(0);
             count.remainder.remove(SequenceRange::new(range.first, rest.map_or(range.last, |rest| rest.first - 1)));
             count.expiry = count.expiry.max(expiry);

@@ -47,6 +47,7 @@ pub(crate) struct Match {
     pub(crate) is_forked: bool,
     /// The record is of a fork and has no estimate, so `time` says nothing.
     pub(crate) is_undated: bool,
+    pub(crate) hlc: u64,
 }
 
 impl Match {
@@ -70,12 +71,20 @@ pub(crate) struct BestMatches {
 }
 
 impl BestMatches {
-    pub(crate) fn add(&mut self, matches: impl IntoIterator<Item = Match>) {
+    /// Adds `matches`. Returns the smallest `hlc` of those that it drops, or `u64::MAX`.
+    pub(crate) fn add(&mut self, matches: impl IntoIterator<Item = Match>) -> u64 {
         self.matches.extend(matches);
         // Two replicas can estimate different times for one entry. The better one stays, or the scanned time could grow.
         let get_time_key = |found: &Match| if self.is_newest_first { !found.time } else { found.time };
         self.matches.sort_unstable_by_key(|found| (found.stream, found.sequence, get_time_key(found)));
-        self.matches.dedup_by_key(|found| (found.stream, found.sequence, found.is_undated.then_some(found.time)));
+        let get_position = |found: &Match| (found.stream, found.sequence, found.is_undated.then_some(found.time));
+        self.matches.dedup_by(|next, found| {
+            let is_same = get_position(next) == get_position(found);
+            if is_same {
+                found.hlc = found.hlc.min(next.hlc);
+            }
+            is_same
+        });
         let quota = self.limit + EXTRA_UNDATED_MATCHES;
         let mut kept = BTreeSet::new();
         for mut group in self.group_undated_matches().into_values() {
@@ -86,7 +95,8 @@ impl BestMatches {
                 group.sort_unstable();
             }
         }
-        self.matches.retain(|found| !found.is_undated || kept.contains(found));
+        let dropped = self.matches.extract_if(.., |found| found.is_undated && !kept.contains(found));
+        let min_hlc = dropped.map(|found| found.hlc).fold(u64::MAX, u64::min);
         // Each block has its own error, which must not put an entry before its predecessor.
         let is_same_chain =
             |left: &Match, right: &Match| left.stream == right.stream && !left.is_forked && !right.is_forked;
@@ -106,11 +116,12 @@ impl BestMatches {
             self.matches.reverse();
         }
         let (mut ranks, stream_quota, mut stream_ranks) = (0.., self.get_stream_quota(), BTreeMap::new());
-        self.matches.retain(|found| {
+        let dropped = self.matches.extract_if(.., |found| {
             let is_beyond_quota = found.is_in_chain_order()
                 && stream_ranks.entry(found.stream).or_insert(0..).next() >= Some(stream_quota);
-            !found.is_ranked() || (!is_beyond_quota && ranks.next() < Some(self.limit))
+            found.is_ranked() && (is_beyond_quota || ranks.next() >= Some(self.limit))
         });
+        dropped.map(|found| found.hlc).fold(min_hlc, u64::min)
     }
 
     fn get_stream_quota(&self) -> usize {
@@ -211,6 +222,8 @@ pub(crate) struct StreamScan {
     /// The sequences that this scan passed, and could not read.
     pub(crate) unreadable: SequenceSet,
     pub(crate) expiry: ScanExpiry,
+    /// In an ascending scan, the smallest value of all streams is a lower bound on the `hlc` of the matches that the reply omits.
+    pub(crate) min_omitted_hlc: u64,
     pub(crate) is_forked: bool,
 }
 
@@ -254,6 +267,8 @@ pub(crate) struct Progress {
     pub(crate) unreadable: Vec<SequenceRange>,
     /// What the index shows of tombstones in the passed sequences.
     pub(crate) expiry: ScanExpiry,
+    /// The first `hlc` of the block at which the narrowed window ended the scan.
+    pub(crate) unscanned_hlc: Option<u64>,
 }
 
 impl Service {
@@ -287,6 +302,7 @@ impl Service {
             for (progress, scan) in progress.into_iter().zip(advanced) {
                 blocks.extend(progress.blocks);
                 (scan.remainder, scan.expiry) = (progress.rest, scan.expiry.max(progress.expiry));
+                scan.min_omitted_hlc = scan.min_omitted_hlc.min(progress.unscanned_hlc.unwrap_or(u64::MAX));
                 progress.unreadable.into_iter().for_each(|range| scan.unreadable.insert(range));
             }
             let (matches, expiries) = self.find_matches(blocks, best.is_newest_first).await?;
@@ -294,7 +310,8 @@ impl Service {
                 let scans = scans.iter_mut().filter(|(_, scan)| scan.stream == stream);
                 scans.for_each(|(_, scan)| scan.expiry = scan.expiry.max(expiry));
             }
-            best.add(matches);
+            let min_dropped_hlc = best.add(matches);
+            scans.iter_mut().for_each(|(_, scan)| scan.min_omitted_hlc = scan.min_omitted_hlc.min(min_dropped_hlc));
             let full_streams = best.list_full_streams();
             for (_, scan) in scans.iter_mut().filter(|(_, scan)| !scan.is_forked) {
                 let Some(&worst) = full_streams.get(&scan.stream) else { continue };
@@ -326,7 +343,7 @@ impl Service {
                         let (is_undated, sequence) =
                             (is_forked && interval.earliest == i64::MIN, entry.header.sequence);
                         let time = compute_rank(interval, is_newest_first || is_undated);
-                        matches.push(Match { time, stream, sequence, is_forked, is_undated });
+                        matches.push(Match { time, stream, sequence, is_forked, is_undated, hlc: entry.header.hlc });
                     })?;
                     expiries.extend((expiry != ScanExpiry::Absent).then_some((stream, expiry)));
                 }
@@ -354,6 +371,7 @@ impl Service {
             remainder: robot.find_remainder(&status.key).unwrap_or(proven_range),
             unreadable,
             expiry: ScanExpiry::Absent,
+            min_omitted_hlc: u64::MAX,
             is_forked: status.is_forked,
         };
         (stream_filter, scan)
@@ -402,7 +420,7 @@ fn find_candidates(
     let window = add_max_delay(window);
     let can_match =
         |summary: &Summary| summary.received_at >= window.get_min_receipt() && filter.filter.can_match_block(summary);
-    let (mut blocks, mut rest, mut byte_count) = (Vec::new(), Some(sequences), 0);
+    let (mut blocks, mut rest, mut byte_count, mut unscanned_hlc) = (Vec::new(), Some(sequences), 0, None);
     for _ in 0..ROUND_BLOCKS {
         let Some(sequences) = rest.take_if(|_| byte_count < ROUND_BYTES) else {
             break;
@@ -421,6 +439,7 @@ fn find_candidates(
         let is_past_window = if is_newest_first { last_time.is_before(window) } else { first_time.is_after(window) };
         // The sequences of a forked stream are not in order of time, and a read returns every branch.
         if is_past_window && !filter.is_forked {
+            unscanned_hlc = Some(block.first.hlc).filter(|_| !first_time.is_after(add_max_delay(filter.window)));
             break;
         }
         if Interval::new(first_time.earliest, last_time.latest).overlaps(window) || filter.is_forked {
@@ -446,7 +465,13 @@ fn find_candidates(
     }
     let passed = SequenceSet::from_iter([sequences]).subtract(&rest.into_iter().collect());
     let expiry = passed.get_ranges().first().map(|passed| ScanExpiry::from_tombstones(index, *passed, filter));
-    Ok(Progress { blocks, rest, unreadable: Vec::new(), expiry: expiry.transpose()?.unwrap_or_default() })
+    Ok(Progress {
+        blocks,
+        rest,
+        unreadable: Vec::new(),
+        expiry: expiry.transpose()?.unwrap_or_default(),
+        unscanned_hlc,
+    })
 }
 
 /// Returns the bounds of the first and the last entry of `block`, from the anchors around it.
@@ -602,6 +627,7 @@ mod tests {
                 sequence: 1,
                 is_forked: false,
                 is_undated: false,
+                hlc: 0,
             }));
             assert_eq!(best.matches[0].stream.robot, RobotId(1), "is_newest_first={is_newest_first}");
         }
@@ -615,6 +641,7 @@ mod tests {
             sequence,
             is_forked: false,
             is_undated: false,
+            hlc: 0,
         };
         for (is_newest_first, expected) in [(false, [3, 1]), (true, [2, 3])] {
             let mut best = BestMatches { matches: Vec::new(), limit: 1, is_newest_first };
@@ -632,6 +659,7 @@ mod tests {
             let mut best = BestMatches { matches: Vec::new(), limit: 1, is_newest_first };
             best.add([(1, 20), (2, 10), (3, 40), (4, 30)].map(|(sequence, time)| Match {
                 is_undated: false,
+                hlc: 0,
                 time,
                 stream,
                 sequence,
@@ -646,7 +674,7 @@ mod tests {
     #[test]
     fn keeps_the_last_received_undated_match_of_a_shorter_branch() {
         let stream = cbb_storage::testing::TestChain::new(0).stream;
-        let create = |sequence, time| Match { time, stream, sequence, is_forked: true, is_undated: true };
+        let create = |sequence, time| Match { time, stream, sequence, is_forked: true, is_undated: true, hlc: 0 };
         let mut best = BestMatches { matches: Vec::new(), limit: 1, is_newest_first: true };
         best.add((0..9000).map(|sequence| create(sequence, 1)).chain([create(5, 2)]));
         assert!(best.matches.iter().any(|found| found.sequence == 5) && best.matches.len() < 3000);

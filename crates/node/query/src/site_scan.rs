@@ -32,6 +32,8 @@ fn insert_sequences(sets: &mut StreamSequences, stream: StreamKey, sequences: &S
 /// What the scans of a search have found.
 pub(crate) struct ScanOutcome {
     pub(crate) best: BestMatches,
+    /// If `best` has the first matches: a lower bound on the `hlc` of all others.
+    pub(crate) min_omitted_hlc: u64,
     pub(crate) counts: CountTable,
     /// The entries whose matches `counts` lacks, since they need the query's evaluation.
     pub(crate) deferred: StreamSequences,
@@ -80,6 +82,7 @@ impl Session {
         let is_newest_first = matches!(search.output, SearchOutput::Events { is_newest_first: true, .. });
         let outcome = ScanOutcome {
             best: BestMatches { matches: Vec::new(), limit, is_newest_first },
+            min_omitted_hlc: u64::MAX,
             counts: CountTable::default(),
             deferred: StreamSequences::new(),
             tallied: StreamSequences::new(),
@@ -222,7 +225,10 @@ impl SiteScan<'_> {
         };
         let (quorum, mut replies) = (self.session.shards.read_quorum(group.shard, request).await?, Vec::new());
         for (node, (matches, streams)) in quorum.replies {
-            self.outcome.lock().best.add(matches);
+            let mut outcome = self.outcome.lock();
+            let min_hlc = outcome.best.add(matches).min(outcome.min_omitted_hlc);
+            outcome.min_omitted_hlc = streams.iter().map(|scan| scan.min_omitted_hlc).fold(min_hlc, u64::min);
+            drop(outcome);
             streams.iter().for_each(|scan| self.note_expiry(group, scan.stream.robot, scan.expiry));
             replies.push((node, streams));
         }

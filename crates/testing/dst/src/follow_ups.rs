@@ -240,7 +240,8 @@ impl Investigator {
                 Vec::from_iter(response.possibly_incomplete.iter().map(|it| it.robot.clone()))
             };
             require(list_robots(&limited) == list_robots(unlimited), || {
-                format!("search: limit={limit} newest_first={newest_first} names {:?}", list_robots(&limited))
+                let names = [&limited, unlimited].map(|response| &response.possibly_incomplete);
+                format!("search: limit={limit} newest_first={newest_first} and the unlimited search name {names:?}")
             })?;
             self.truth.lock().count("limited searches", 1);
         }

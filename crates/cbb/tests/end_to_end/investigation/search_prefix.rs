@@ -8,7 +8,7 @@ use crate::harness::{list_field, wait_until};
 use crate::ingest::raw_robot::{FIRST_EVENT, RawRobot, upload_ranges};
 
 async fn run_search(cluster: &TestCluster, options: &str) -> Value {
-    cluster.run(&format!("search {options} --format json")).await.parse_json()
+    cluster.run(&format!("search {options} --timeout 3600 --format json")).await.parse_json()
 }
 
 /// Returns `ROBOT:SEQUENCE` for each listed event.
@@ -112,4 +112,77 @@ async fn large_unanchored_boot_displaces_no_match_or_is_named() {
     // Whether the last matches of `late` follow those of `cart` depends on its first match, which is no candidate.
     let found = run_search(&cluster, &format!("{search} --robot cart --robot late")).await;
     assert_eq!((list_unordered_robots(&found), &found["incomplete"]), (vec!["late"], &json!(true)));
+}
+
+/// An anchor with a round trip of 0.1 s that several robots record, so that their intervals are comparable.
+struct SharedAnchor(cbb_format::system::Anchor);
+
+impl SharedAnchor {
+    /// Fetches one whose beacon is after `time`, through the last enrolled `robot`. Returns once its bounds are in the past.
+    async fn fetch_after(robot: &RawRobot, time: Timestamp) -> Self {
+        let (mut connection, mut reply_monotonic_time) = (robot.connect(0).await, 0);
+        robot.clone().record("", b"", |header| reply_monotonic_time = header.monotonic_time + 5_000_000_000);
+        let mut wait_for_anchor = async |time: i64| {
+            let request_time = reply_monotonic_time - 100_000_000;
+            let fetch_anchor =
+                async || connection.fetch_anchor(request_time).await.filter(|it| it.beacon.issued.earliest > time);
+            wait_until("a beacon is late enough", fetch_anchor).await
+        };
+        let anchor = wait_for_anchor(time.as_nanosecond().try_into().unwrap()).await;
+        wait_for_anchor(anchor.node_time.latest + 200_000_000).await;
+        Self(cbb_format::system::Anchor { reply_monotonic_time, ..anchor })
+    }
+
+    fn record_earlier_tick(&self, robot: &mut RawRobot, age_ms: u64, min_hlc: u64) {
+        robot.record("tick", b"", |header| {
+            header.monotonic_time = self.0.reply_monotonic_time - age_ms * 1_000_000;
+            header.hlc = header.hlc.max(min_hlc);
+        });
+    }
+
+    /// Records the anchor after the `event_count` events of `robot`, and saves them.
+    async fn upload_boot(&self, robot: &mut RawRobot, event_count: u64) {
+        let anchor = SystemEvent::Anchor(self.0);
+        robot.record(anchor.get_type(), &anchor.encode(), |it| it.monotonic_time = self.0.reply_monotonic_time);
+        upload_ranges(robot, &[(2, FIRST_EVENT + event_count)]).await;
+    }
+}
+
+#[tokio::test]
+async fn citation_of_an_omitted_match_does_not_reorder_the_last_matches() {
+    let cluster = TestCluster::start().await;
+    let mut lagging = RawRobot::enroll(&cluster, "lagging").await;
+    let (mut cited, mut citing) =
+        (RawRobot::enroll(&cluster, "cited").await, RawRobot::enroll(&cluster, "citing").await);
+    let now = Timestamp::now();
+    let hlc = u64::try_from(now.as_nanosecond()).unwrap();
+    let anchor = SharedAnchor::fetch_after(&citing, now + jiff::SignedDuration::from_secs(4)).await;
+    anchor.record_earlier_tick(&mut cited, 3500, hlc);
+    (0..200).for_each(|_| anchor.record_earlier_tick(&mut citing, 2000, hlc + 10));
+    anchor.record_earlier_tick(&mut citing, 500, 0);
+    citing.record_citation(cited.get_citation(FIRST_EVENT));
+    anchor.record_earlier_tick(&mut lagging, 490, 0);
+    for (robot, event_count) in [(&mut cited, 1), (&mut citing, 202), (&mut lagging, 1)] {
+        anchor.upload_boot(robot, event_count).await;
+    }
+    for limit in [1, 2, 1000] {
+        let found = run_search(&cluster, &format!("--newest-first --limit {limit}")).await;
+        assert_eq!(list_references(&found)[0], "lagging:3", "limit={limit}");
+    }
+}
+
+#[tokio::test]
+async fn early_unanchored_match_is_first_however_many_matches_it_overlaps() {
+    let cluster = TestCluster::start().await;
+    let mut unanchored = RawRobot::enroll(&cluster, "unanchored").await;
+    let mut carts = [RawRobot::enroll(&cluster, "cart").await, RawRobot::enroll(&cluster, "lift").await];
+    let now = Timestamp::now();
+    let anchor = SharedAnchor::fetch_after(&carts[1], now + jiff::SignedDuration::from_secs(2)).await;
+    for cart in &mut carts {
+        (0..20_000).for_each(|index| anchor.record_earlier_tick(cart, 2000 - index / 20, now.as_nanosecond() as u64));
+        anchor.upload_boot(cart, 20_000).await;
+    }
+    upload_unanchored_boot(&mut unanchored, 1, 0).await;
+    let found = run_search(&cluster, "--type tick --limit 1").await;
+    assert_eq!((list_references(&found), list_unordered_robots(&found)), (vec!["unanchored:3".into()], vec![]));
 }
