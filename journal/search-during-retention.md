@@ -13,3 +13,6 @@ The coordinator also checks that it loaded every candidate, not only the ends of
 **Cost.** One more index lookup for each step of a scan. Not measured.
 
 **Test.** `search_during_a_pass_has_every_match_or_names_the_robot`, `tombstone_is_certain_only_in_a_window_that_it_overlaps`.
+
+**Open lead.** In extended seed 30503, shortly after this fix, one limited search after retention named a robot as `expired` that the unlimited search did not. Its events were the same.
+It was not traced. A possible cause is a resent record that has expired on only one replica.
