@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Read};
 use std::num::NonZeroU64;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -11,11 +12,10 @@ use cbb_client::Event;
 use cbb_format::ChannelSchema;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::net::{self, SendFlags};
+use rustix::net::{self, AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use serde::Serialize;
 
 use crate::AgentError;
-use crate::client_socket::ClientSocket;
 use crate::lines::LineSplitter;
 use crate::messages::{Command, EventRequest, Response, append_line};
 use crate::socket::BURST_INTERVAL;
@@ -78,7 +78,7 @@ impl Request {
 
 struct Connection {
     path: PathBuf,
-    stream: Option<ClientSocket>,
+    stream: Option<UnixStream>,
     splitter: LineSplitter,
     unsent: VecDeque<Request>,
     unsent_bytes: usize,
@@ -109,7 +109,7 @@ pub(crate) struct AgentClient {
 
 impl AgentClient {
     pub(crate) fn connect(path: &Path, response_timeout: Duration) -> Result<Self, AgentError> {
-        let stream = ClientSocket::connect(path).map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
+        let stream = connect_stream(path).map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
         let connection = Connection {
             path: path.into(),
             stream: Some(stream),
@@ -230,8 +230,8 @@ fn retry_until_idle(connection: &Weak<Mutex<Connection>>) {
         };
         let mut connection = connection.lock();
         // Without an unanswered request, only its end makes the stream readable.
-        let has_ended = |stream| matches!(poll_readable(stream, Some(Duration::ZERO)), Ok(true));
-        if connection.is_idle() && connection.stream.as_deref().is_some_and(has_ended) {
+        let has_ended = |stream: &UnixStream| matches!(poll_readable(stream, Some(Duration::ZERO)), Ok(true));
+        if connection.is_idle() && connection.stream.as_ref().is_some_and(has_ended) {
             connection.disconnect();
         }
         connection.exchange_messages();
@@ -259,6 +259,14 @@ fn count_dropped_events(dropped_events: &mut Option<(u64, Instant)>, event_count
 /// Forgets the retained event of `request_id`, if it is one, or marks it as lost.
 fn resolve_retained_event(unconfirmed: &mut BTreeMap<RetainedKey, Option<u64>>, request_id: u64, is_lost: bool) {
     unconfirmed.retain(|_, id| id.take_if(|id| *id == request_id).is_none() || is_lost);
+}
+
+/// Connects without blocking, also when the agent's accept queue is full.
+fn connect_stream(path: &Path) -> io::Result<UnixStream> {
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+    net::connect(&socket, &SocketAddrUnix::new(path)?)?;
+    Ok(socket.into())
 }
 
 impl Connection {
@@ -346,7 +354,7 @@ impl Connection {
 
     fn write_or_disconnect(&mut self) {
         if self.stream.is_none() {
-            self.stream = ClientSocket::connect(&self.path).ok();
+            self.stream = connect_stream(&self.path).ok();
             let inputs = self.stream.as_ref().map(|_| self.inputs.clone()).unwrap_or_default();
             let timeout_ms = self.input_timeout_ms.filter(|_| !inputs.is_empty());
             let set_timeout = timeout_ms.map(|timeout_ms| Command::SetInputTimeout { timeout_ms });
@@ -381,7 +389,7 @@ impl Connection {
     }
 
     fn write_requests(&mut self) -> io::Result<()> {
-        let Some(stream) = self.stream.as_deref() else {
+        let Some(stream) = &self.stream else {
             return Ok(());
         };
         while let (unsent_count, Some(request)) = (self.unsent.len(), self.unsent.front_mut()) {
@@ -409,7 +417,7 @@ impl Connection {
     }
 
     fn read_responses(&mut self) -> io::Result<()> {
-        let Some(mut stream) = self.stream.as_deref() else {
+        let Some(stream) = &mut self.stream else {
             return Ok(());
         };
         let mut buffer = [0; 4096];
@@ -441,7 +449,7 @@ impl Connection {
     /// Waits until the socket is ready. Returns `false` at `deadline` or without a socket.
     fn wait_for_socket(&self, deadline: Instant) -> bool {
         let remaining = deadline.saturating_duration_since(Instant::now());
-        let (Some(stream), Ok(timeout)) = (self.stream.as_deref(), Timespec::try_from(remaining)) else {
+        let (Some(stream), Ok(timeout)) = (&self.stream, Timespec::try_from(remaining)) else {
             return false;
         };
         let events = if self.unsent.is_empty() { PollFlags::IN } else { PollFlags::OUT };

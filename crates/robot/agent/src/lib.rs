@@ -8,7 +8,6 @@
 #![allow(clippy::disallowed_methods, reason = "runs only on a real machine")]
 
 mod client;
-mod client_socket;
 mod error;
 mod inherited_input;
 mod input_file;
