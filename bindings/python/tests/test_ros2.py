@@ -634,6 +634,42 @@ def test_known_issue_crash_hides_an_undiscovered_publisher(fleet: Fleet, node: A
     assert "overflow" in list_reasons_of_undiscovered_publisher(fleet, node, is_crash=True)
 
 
+PAUSE_AFTER_CLOSE_INPUT_NODE = """
+import signal, sys
+from unittest import mock
+from cbb import Recorder
+from cbb.ros2 import continuity, recorder_node
+continuity.FIRST_MESSAGE_TIMEOUT_SECONDS = 3600
+def connect_proxy(*arguments, **options):
+    recorder = Recorder.connect(*arguments, **options)
+    def close_input():
+        recorder.close_input()
+        signal.raise_signal(signal.SIGSTOP)
+    proxy = mock.MagicMock(wraps=recorder, close_input=close_input)
+    proxy.__exit__ = lambda _, *exception: recorder.__exit__(*exception)
+    return proxy
+recorder_node.Recorder = mock.Mock(connect=connect_proxy)
+sys.exit(recorder_node.main())
+"""
+
+
+def test_stop_declares_a_listed_publisher_before_the_agent_stops(fleet: Fleet, node: Any) -> None:
+    agent, socket_path = fleet.start_agent("cart")
+    publisher = node.create_publisher(String, "/stop", 10)
+    publisher.publish(String(data="pressed"))
+    arguments = ("--socket", socket_path, "/stop")
+    recorder = fleet.start_process(sys.executable, "-c", PAUSE_AFTER_CLOSE_INPUT_NODE, *arguments)
+    wait_until("it is subscribed", publisher.get_subscription_count)
+    instant = datetime.now(UTC)
+    recorder.terminate()
+    assert os.WIFSTOPPED(os.waitpid(recorder.pid, os.WUNTRACED)[1])
+    assert "overflow" in [span["reason"] for span in query_instant(fleet, node, instant).incomplete]
+    stop_process(agent)
+    recorder.send_signal(signal.SIGCONT)
+    # The default `drain_timeout` is 30 s.
+    assert recorder.wait(29) == 0
+
+
 def test_restart_with_another_topic_is_declared(fleet: Fleet, node: Any) -> None:
     node.create_publisher(String, "/map", LATCHED).publish(String(data="hall"))
     recorder = start_recorder(fleet, "/map")

@@ -97,9 +97,10 @@ class ContinuityChecker:
                 self._declare_start(publisher)
         self._endpoints = endpoints
 
-    def close(self) -> None:
-        """Declare the start of each publisher whose first message could still have come."""
-        self.update_publishers({})
+    def declare_unchecked_starts(self) -> None:
+        """Declare the start of each publisher whose first message could still come."""
+        for publisher_id in self._endpoints:
+            self._declare_start(self._get_publisher(publisher_id))
 
     def has_new_publisher(self) -> bool:
         """Return whether a publisher may not have matched its subscription yet."""

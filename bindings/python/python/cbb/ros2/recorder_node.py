@@ -28,6 +28,8 @@ MAX_DISCOVERY_INTERVAL_SECONDS = 2.0
 # If the node crashes or hangs, the robot is incomplete from its last request.
 STATUS_INTERVAL_SECONDS = 0.5
 INPUT_TIMEOUT_SECONDS = STATUS_INTERVAL_SECONDS + MAX_DISCOVERY_INTERVAL_SECONDS
+# Applies once the agent has answered `close_input`, and so has every request from before it.
+DRAIN_TIMEOUT_SECONDS = 3.0
 
 
 class TopicRecorder:
@@ -67,13 +69,19 @@ class TopicRecorder:
     def close(self) -> None:
         """Record the messages that are still queued, and unsubscribe."""
         self._node.destroy_timer(self._timer)
-        self._discover_publishers()
+        self.declare_pending_losses()
         for reader in self._readers.values():
             reader.close()
+        self._readers.clear()
+
+    def declare_pending_losses(self) -> None:
+        """Record the queued messages, and declare each possible loss whose timeout still runs."""
+        self._discover_publishers()
+        for reader in self._readers.values():
+            reader.declare_pending_losses()
         is_discovery_complete = time.monotonic() - self._start_time > DISCOVERY_SECONDS
         if not is_discovery_complete and not all(map(self._node.count_publishers, self.topics)):
             self._report_loss(self.topics, self._start_time)
-        self._readers.clear()
 
     def check_recorder(self) -> None:
         """Find the schemas and latched messages that must be recorded again, or confirmed.
@@ -189,6 +197,8 @@ def main() -> int:
         while not stop_requested.is_set():
             executor.spin_once()
         topic_recorder.check_recorder()
+        # The agent can stop before the node has exited.
+        topic_recorder.declare_pending_losses()
         try:
             # A restart is incomplete from here. Earlier messages can have an unlisted publisher.
             recorder.close_input()
@@ -197,5 +207,6 @@ def main() -> int:
                 executor.spin_once()
         finally:
             topic_recorder.close()
+        recorder.close(DRAIN_TIMEOUT_SECONDS)
     rclpy.try_shutdown()
     return 0

@@ -118,11 +118,17 @@ class TopicReader:
                 self._handle_messages()
                 self._destroy_subscription(offer)
 
-    def close(self) -> None:
-        """Record the messages that are still queued, and unsubscribe."""
+    def declare_pending_losses(self) -> None:
+        """Record the queued messages, and declare each possible loss whose timeout still runs."""
         self._handle_messages()
         self._latched_sources.update_publishers(self._publishers, can_wait=False)
-        self._continuity.close()
+        self._continuity.declare_unchecked_starts()
+        for unlisted_publishers in self._unlisted_publishers.values():
+            unlisted_publishers.declare_events()
+
+    def close(self) -> None:
+        """Record the messages that are still queued, and unsubscribe."""
+        self.declare_pending_losses()
         for offer in list(self._subscriptions):
             self._destroy_subscription(offer)
 
