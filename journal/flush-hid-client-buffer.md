@@ -6,8 +6,11 @@
 
 **Cause.** The agent took every flush for the end of the client's buffer, so it forgot that the last event was `queued`. Commands never carry that mark, although they fill the socket too.
 
-**Fix.** Only a flush that was written after the earlier requests had been executed ends the buffer. 32 waiting commands in a row count like `queued`.
+**Fix.** Only a command that did not wait behind earlier requests ends the buffer. 32 waiting commands in a row count like `queued`.
 The client is unchanged, because agents refuse unknown fields of a command.
+
+The first version required a flush whose earliest arrival followed those requests. That bound is loose, so a healthy client's flushed burst was declared
+lost at its exit, as an independent test of the fix, by a model, showed.
 
 **Cost.** A client whose `close` times out behind 32 unanswered requests makes their span incomplete, although it may have lost nothing.
 

@@ -227,6 +227,8 @@ impl RequestExecutor {
         if request.has_command && request.event_type.is_none() {
             let (count, time) = self.waiting_commands.unwrap_or((0, arrival.earliest));
             self.waiting_commands = (arrival.latest < self.execution_time).then_some((count + 1, time));
+            // Only a command that waited behind other requests can have events behind it in the client's buffer.
+            self.backlog_time = self.backlog_time.filter(|_| self.waiting_commands.is_some());
             let mut command = serde_json::from_slice(line.bytes)?;
             let mut reopened = false;
             match &mut command {
@@ -251,8 +253,6 @@ impl RequestExecutor {
                     let delay_ns = self.robot.get_monotonic_time().saturating_sub(arrival.earliest);
                     *age_ms = age_ms.saturating_add(delay_ns.div_ceil(1_000_000));
                 }
-                // A flush that waited behind other requests can have events behind it in the client's buffer.
-                Command::Flush {} if arrival.earliest >= self.execution_time => self.backlog_time = None,
                 _ => {}
             }
             return Ok(Response::Status { status: execute_command(&self.robot, command).await?.into(), reopened });

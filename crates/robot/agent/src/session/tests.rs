@@ -162,6 +162,7 @@ async fn declares_the_buffer_of_an_ended_client_behind_waiting_commands() {
         (vec![event.clone() + &flush.repeat(40)], true),
         (vec![event.clone() + &flush], false),
         (vec![queued_event.clone() + &flush, flush.clone()], false),
+        (vec![queued_event.clone() + &flush, "{\"command\": \"get_status\"}\n".into()], false),
         (vec![flush.repeat(40) + &event], false),
         (vec![flush.clone(); 40], false),
     ] {
