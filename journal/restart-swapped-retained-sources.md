@@ -6,6 +6,6 @@
 
 **Cause.** Instance numbers followed the order of connection, and ended with the connection.
 
-**Fix.** A number belongs to its process while that runs, and a clean shutdown saves the numbers in `peers.json`. A crash ends all retained values anyway. After one, a confirmation under the default source can still reach the other worker's value.
+**Fix.** A clean shutdown saves the connected processes' numbers in `peers.json`, and each is reserved until its process returns or ends. At first every running process kept its number, so a predecessor that had closed its recorder kept its value in force, as an independent test of the fix, by a model, showed. A crash ends all retained values anyway. After one, a confirmation under the default source can still reach the other worker's value.
 
 **Test.** `process_keeps_its_instance_number_across_restarts_until_it_ends`.

@@ -121,6 +121,8 @@ pub(crate) struct Context {
     pub collected_catalogs: CollectedCatalogs,
     /// Shared from logging an expiry until its catalogue entry is written.
     pub expiry_lock: tokio::sync::RwLock<()>,
+    /// The digest of the last expiry of each shard that this process has committed.
+    pub committed_expiries: Mutex<std::collections::BTreeMap<ShardId, cbb_format::Hash>>,
     pass_lock: tokio::sync::Mutex<()>,
     pub stats: Mutex<ArchiveStats>,
 }
@@ -343,6 +345,7 @@ impl Archive {
             adoption_lock: Default::default(),
             collected_catalogs: Default::default(),
             expiry_lock: Default::default(),
+            committed_expiries: Default::default(),
             pass_lock: Default::default(),
             stats: Mutex::default(),
         });
@@ -414,6 +417,11 @@ impl Archive {
     /// Returns once each expiry that this node has logged is in the catalogue, or has failed.
     pub async fn wait_for_expiries(&self) {
         drop(self.context.expiry_lock.write().await);
+    }
+
+    /// Returns the catalogue digest of the last expiry of each shard that this process has committed.
+    pub fn list_committed_expiries(&self) -> Vec<cbb_format::Hash> {
+        self.context.committed_expiries.lock().values().copied().collect()
     }
 
     /// Whether the catalogue of `shard` has the entry of a recent expiry with `catalog_digest`.

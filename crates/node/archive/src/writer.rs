@@ -241,13 +241,11 @@ impl ShardWriter<'_> {
         if !entry.extents.is_empty() {
             let bytes = encode_envelope(&entry);
             let expiry_guard = self.context.expiry_lock.read().await;
-            if let Some(plan) = self.pass.retention.as_ref().filter(|_| report.expiry.has_deletion()) {
-                let batch = ExpiryBatch {
-                    shard: self.shard.id,
-                    plan: plan.clone(),
-                    counts: report.expiry,
-                    catalog_digest: sha256(&[&bytes]),
-                };
+            let (plan, catalog_digest) =
+                (self.pass.retention.as_ref().filter(|_| report.expiry.has_deletion()), sha256(&[&bytes]));
+            if let Some(plan) = plan {
+                let batch =
+                    ExpiryBatch { shard: self.shard.id, plan: plan.clone(), counts: report.expiry, catalog_digest };
                 self.context.cluster.record_expiry(batch).await.map_err(ArchiveError::Retention)?;
             }
             if self.get_upload_age_ns() >= COMMIT_TIMEOUT_NS {
@@ -257,6 +255,7 @@ impl ShardWriter<'_> {
             // Even a request that fails may have created the entry.
             let markers = std::mem::take(&mut self.markers);
             self.context.commit_entry(self.shard.id, bytes).await?;
+            self.context.committed_expiries.lock().extend(plan.map(|_| (self.shard.id, catalog_digest)));
             drop(expiry_guard);
             for marker in markers {
                 self.context.objects.delete(&marker.to_path()).await?;

@@ -1,7 +1,7 @@
 //! The source of the events of the process at the other end of a socket.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::{fs, io};
 
 use cbb_format::NameHash;
@@ -34,9 +34,13 @@ pub(crate) struct Peer {
     pub is_program_unknown: bool,
 }
 
-/// The processes that have a connection, or had one and still run. Each keeps its instance number.
+/// The processes that have an instance number.
 #[derive(Default)]
-pub(crate) struct Peers(Mutex<Vec<Arc<Peer>>>);
+pub(crate) struct Peers {
+    all: Mutex<Vec<Weak<Peer>>>,
+    /// Those that a stop of the agent has disconnected, until they connect again or end.
+    reserved: Mutex<Vec<Arc<Peer>>>,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 struct Contents {
@@ -64,20 +68,25 @@ impl Peers {
         if clock_id != SystemClock.read_monotonic_clock_id() {
             peers.clear();
         }
-        Self(Mutex::new(peers.into_iter().map(Arc::new).collect()))
+        let reserved = Vec::from_iter(peers.into_iter().map(Arc::new));
+        Self { all: Mutex::new(reserved.iter().map(Arc::downgrade).collect()), reserved: Mutex::new(reserved) }
     }
 
-    /// Saves the running processes for the next run, and waits at most [`STOP_TIMEOUT`] for that.
+    /// Keeps the present instance numbers beyond the end of their connections.
+    pub(crate) fn reserve_numbers(&self) {
+        let peers = self.all.lock().iter().filter_map(Weak::upgrade).collect();
+        *self.reserved.lock() = peers;
+    }
+
+    /// Saves the reserved numbers for the next run, and waits at most [`STOP_TIMEOUT`] for that.
     pub(crate) async fn write_file(&self, robot_directory: &Path) {
-        let peers = Vec::from_iter(self.0.lock().iter().filter(|it| it.is_running()).map(|it| Peer::clone(it)));
-        if peers.is_empty() {
-            return;
-        }
+        let peers = Vec::from_iter(self.reserved.lock().iter().filter(|it| it.is_running()).map(|it| Peer::clone(it)));
         let contents = Contents { clock_id: SystemClock.read_monotonic_clock_id(), peers };
         let (path, bytes) = (robot_directory.join(FILE_NAME), serde_json::to_vec(&contents).expect("it has no map"));
         let (sender, completion) = tokio::sync::oneshot::channel();
         std::thread::spawn(move || {
-            if let Err(error) = Platform::system().file_system.replace_file(&path, &bytes) {
+            let is_needed = !contents.peers.is_empty() || path.exists();
+            if is_needed && let Err(error) = Platform::system().file_system.replace_file(&path, &bytes) {
                 tracing::warn!(?path, %error, "cannot save the instance numbers for the next run");
             }
             let _ = sender.send(());
@@ -97,11 +106,13 @@ impl Peers {
         let digest = u32::from_le_bytes(NameHash::new(&decode_text(command_line)).0);
         let program = format!("{process_name} command={digest:08x}");
 
-        let (start_ticks, mut peers) = (read_start_ticks(process_id), self.0.lock());
-        peers.retain(|peer| Arc::strong_count(peer) > 1 || peer.is_running());
+        let (start_ticks, mut peers) = (read_start_ticks(process_id), self.all.lock());
+        self.reserved.lock().retain(|peer| peer.is_running());
+        peers.retain(|peer| peer.strong_count() > 0);
         let is_instance = |peer: &Arc<Peer>| peer.program == program && peer.user_id == user_id;
-        let instances: Vec<_> = peers.iter().filter(|peer| is_instance(peer)).cloned().collect();
+        let instances: Vec<_> = peers.iter().filter_map(Weak::upgrade).filter(is_instance).collect();
         if let Some(peer) = instances.iter().find(|peer| peer.process_id == process_id) {
+            self.reserved.lock().retain(|other| !Arc::ptr_eq(other, peer));
             return peer.clone();
         }
         let is_free = |number: &usize| instances.iter().all(|peer| peer.instance_number != *number);
@@ -115,7 +126,7 @@ impl Peers {
             instance_number,
             is_program_unknown,
         });
-        peers.push(peer.clone());
+        peers.push(Arc::downgrade(&peer));
         peer
     }
 }
@@ -156,11 +167,12 @@ mod tests {
 
     #[tokio::test]
     async fn process_keeps_its_instance_number_across_restarts_until_it_ends() {
-        let (directory, mut workers) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| start_worker()));
+        let (directory, mut workers) = (tempfile::tempdir().unwrap(), [(); 4].map(|()| start_worker()));
         let process_ids = workers.each_ref().map(|worker| worker.id() as i32);
         let run_agent = async |indexes: &[usize]| {
             let peers = Peers::read_file(directory.path());
             let connections = Vec::from_iter(indexes.iter().map(|&index| peers.add_peer(process_ids[index], 0)));
+            peers.reserve_numbers();
             peers.write_file(directory.path()).await;
             Vec::from_iter(connections.iter().map(|peer| peer.instance_number))
         };
@@ -169,6 +181,10 @@ mod tests {
         assert_eq!(run_agent(&[1, 0]).await, [2, 1]);
         workers[0].wait().unwrap();
         assert_eq!(run_agent(&[1, 2]).await, [2, 1]);
+        // A process that has closed its connection gives up its number, although it runs.
+        let peers = Peers::read_file(directory.path());
+        drop(peers.add_peer(process_ids[2], 0));
+        assert_eq!(peers.add_peer(process_ids[3], 0).instance_number, 1);
         workers.iter_mut().for_each(|worker| _ = worker.wait().unwrap());
     }
 }

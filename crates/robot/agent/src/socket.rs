@@ -122,6 +122,7 @@ impl SocketServer {
                 () = tokio::time::sleep(ACCEPT_INTERVAL) => {}
             }
         };
+        peers.reserve_numbers();
         drop(stop_connections);
         while connections.join_next().await.is_some() {}
         if let Some(directory) = &self.robot_directory {

@@ -26,6 +26,7 @@ const MAX_UPLOAD_AGE_NS: i64 = 900 * NANOSECONDS_PER_SECOND;
 
 #[derive(Serialize, Deserialize)]
 enum CheckHold {
+    /// The response has the catalogue digests of the node's last committed expiries.
     WaitForExpiries,
     ListExpiredRobots(HoldSelection),
 }
@@ -40,13 +41,14 @@ pub(super) fn register_handler(node: &Arc<Node>) {
     crate::operations::register(node, |node, request: CheckHold| async move {
         let mut robots = BTreeSet::new();
         node.history.archive.wait_for_expiries().await;
-        if let CheckHold::ListExpiredRobots(hold) = request {
-            node.history.archive.import_entries().await.map_err(|error| error.to_string())?;
-            let mut slices = SlicedQuery::new(&node, convert_hold(&node.control.get_state(), &hold));
-            while let Some(result) = slices.run_next().await? {
-                let spans = result.get_answer().get_summary().incomplete.iter();
-                robots.extend(spans.filter(|span| span.reason == Reason::Expired).map(|span| span.robot.clone()));
-            }
+        let CheckHold::ListExpiredRobots(hold) = request else {
+            return Ok(node.history.archive.list_committed_expiries().iter().map(ToString::to_string).collect());
+        };
+        node.history.archive.import_entries().await.map_err(|error| error.to_string())?;
+        let mut slices = SlicedQuery::new(&node, convert_hold(&node.control.get_state(), &hold));
+        while let Some(result) = slices.run_next().await? {
+            let spans = result.get_answer().get_summary().incomplete.iter();
+            robots.extend(spans.filter(|span| span.reason == Reason::Expired).map(|span| span.robot.clone()));
         }
         Ok(robots)
     });
@@ -62,19 +64,19 @@ pub async fn list_expired_robots(node: &Node, hold: HoldSelection) -> Result<BTr
     // A robot keeps its shard when it moves to another site.
     let shard_ids = BTreeSet::from_iter(list_held_robots(&state, &hold).iter().map(|robot| robot.shard));
     let shards = Vec::from_iter(shard_ids.into_iter().filter_map(|id| state.shards.get(id)));
-    let idle_nodes =
-        call_replicas(node, &shards, &CheckHold::WaitForExpiries, CALL_TIMEOUT).await?.into_keys().collect();
+    let idle_nodes = call_replicas(node, &shards, &CheckHold::WaitForExpiries, CALL_TIMEOUT).await?;
     let check = tokio::time::timeout(CATALOG_TIMEOUT, check_logged_expiries(node, &shards, idle_nodes)).await;
     check.map_err(|_| format!("the archive's catalogue was not read in {CATALOG_TIMEOUT:?}"))??;
     let replies = call_replicas(node, &shards, &CheckHold::ListExpiredRobots(hold), CALL_TIMEOUT).await?;
     Ok(replies.into_values().flatten().collect())
 }
 
-/// Fails if a logged expiry of `shards` can still reach the catalogue. `idle_nodes` start no further upload of one.
+/// Fails if a logged expiry of `shards` can still reach the catalogue. `idle_nodes` start no further upload of one,
+/// and each has the digests that it has committed.
 async fn check_logged_expiries(
     node: &Node,
     shards: &[&Arc<Shard>],
-    idle_nodes: BTreeSet<NodeId>,
+    idle_nodes: BTreeMap<NodeId, BTreeSet<String>>,
 ) -> Result<(), String> {
     let (state, archive) = (node.control.get_state(), &node.history.archive);
     let shard_ids =
@@ -83,9 +85,11 @@ async fn check_logged_expiries(
     // A node commits one expiry of a shard at a time.
     for expiry in BTreeMap::from_iter(state.retention.expiries.iter().map(|it| ((it.shard, it.node), it))).into_values()
     {
-        let max_age_ns = if idle_nodes.contains(&expiry.node) { MAX_UPLOAD_AGE_NS } else { MAX_PENDING_AGE_NS };
+        let committed_digests = idle_nodes.get(&expiry.node);
+        let max_age_ns = if committed_digests.is_some() { MAX_UPLOAD_AGE_NS } else { MAX_PENDING_AGE_NS };
         if archive.is_shared()
             && shard_ids.contains(&expiry.shard)
+            && !committed_digests.is_some_and(|digests| digests.contains(&expiry.catalog_digest.to_string()))
             && expiry.time >= now.saturating_sub(max_age_ns)
             && !archive.is_expiry_committed(expiry.shard, expiry.catalog_digest).await.map_err(|it| it.to_string())?
         {
