@@ -45,8 +45,8 @@ impl ColdTier for SingleObjectTier {
         true
     }
 
-    fn has_imported_catalog(&self) -> bool {
-        true
+    fn needs_first_import(&self) -> bool {
+        false
     }
 
     async fn import_catalog(&self, _: &[RobotId]) -> Result<(), StoreError> {
