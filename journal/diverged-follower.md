@@ -21,3 +21,4 @@ Replacing the follower's state at once was rejected: without an archive it is th
 lacks later findings. A snapshot replaces its state once the voters have purged the compared entry. Appends to a diverged voter are not compared.
 
 **Test.** `follower_confirms_no_version_after_the_voters_were_rolled_back_without_it`, and the tests of `diverged_follower.rs`.
+`known_issue_findings_of_a_diverged_follower_omit_the_rollback` is expected to fail.

@@ -14,3 +14,4 @@ The protocol is unchanged.
 
 **Test.** `replaces_a_schema_that_a_full_client_buffer_refused`, `replaces_a_schema_that_a_closed_client_had_buffered` and
 `resends_a_schema_that_was_unanswered_when_the_connection_ended`.
+`known_issue_killed_client_leaves_the_old_schema_in_force` is expected to fail.

@@ -12,3 +12,4 @@ lists as archived still needs the import.
 **Cost.** None. An import that began before the first failed adoption still waits for a hung store.
 
 **Test.** `replaced_disk_is_refilled_while_the_archive_has_never_worked`.
+`known_issue_replaced_disk_stays_recovering_while_an_unadopted_store_hangs` is expected to fail.

@@ -2,7 +2,8 @@
 
 **Found by.** Independent tests of the system and of its fixes, by models.
 
-**Fix and test.** None. Each cause below is a guess from reading the code.
+**Fix and test.** No fix. Each cause below is a guess from reading the code. Only the first row has a test, which is expected to fail:
+`known_issue_trimming_to_a_scope_starts_a_span_earlier` shows that cause with a trimmed anchor, and replays neither history.
 
 | Symptom | Seen | Possible cause |
 |---|---|---|

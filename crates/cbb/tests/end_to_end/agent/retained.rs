@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::ExitStatusExt;
 use std::time::Duration;
 
 use cbb_agent::Recorder;
@@ -72,6 +73,41 @@ async fn replaces_a_schema_that_a_closed_client_had_buffered() {
     send_signal(&agent, Signal::CONT);
     stop_socket_agent(agent).await;
     assert_eq!(list_drive_entries(&cluster, start).await, ["v1", ""]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the old schema stays in force")]
+async fn known_issue_killed_client_leaves_the_old_schema_in_force() {
+    // The client is a second process of this test, which has this variable.
+    const SOCKET_VARIABLE: &str = "CBB_TEST_CLIENT_SOCKET";
+    if let Some(path) = std::env::var_os(SOCKET_VARIABLE) {
+        let recorder = Recorder::connect(path.as_ref(), None, Duration::ZERO).unwrap();
+        recorder.record(&Event { event_type: "scan", payload: &[7; 4 << 20], ..Event::default() }).unwrap();
+        recorder.record_schema("/drive", &create_schema("v2")).unwrap();
+        rustix::process::kill_process(rustix::process::getpid(), Signal::KILL).unwrap();
+        return;
+    }
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    let (agent, recorder) = (start_socket_agent(&cluster).await, connect_recorder(&cluster));
+    recorder.record_schema("/drive", &create_schema("v1")).unwrap();
+    assert!(recorder.close(TIMEOUT).unwrap());
+    pause_agent(&agent).await;
+    let mut client = tokio::process::Command::new(std::env::current_exe().unwrap());
+    client.args(["--exact", "agent::retained::known_issue_killed_client_leaves_the_old_schema_in_force"]);
+    let output = client.env(SOCKET_VARIABLE, cluster.get_path("agent.sock")).output().await.unwrap();
+    assert_eq!(output.status.signal(), Some(Signal::KILL.as_raw()), "{output:?}");
+    send_signal(&agent, Signal::CONT);
+    wait_until("the agent has declared the loss", async || {
+        let answer = run_query(&cluster, &select_since(start)).await;
+        list_field(&answer["incomplete"], "reason").contains(&"overflow").then_some(())
+    })
+    .await;
+    record_message(&recorder);
+    assert!(recorder.close(TIMEOUT).unwrap());
+    stop_socket_agent(agent).await;
+    let entries = list_drive_entries(&cluster, start).await;
+    assert_ne!(entries, ["v1", "message"], "the old schema stays in force");
+    assert_eq!(entries, ["v1", "", "message"]);
 }
 
 #[tokio::test]

@@ -55,18 +55,23 @@ async fn roll_back_voters(cluster: &TestCluster, follower_index: usize) {
     cluster.nodes.resume_node(follower_index).unwrap();
 }
 
-#[tokio::test]
-async fn follower_with_a_later_state_is_reported_and_acknowledges_nothing_until_a_restore() {
-    let (cluster, follower_index) = start_with_snapshots().await;
-    let start = Timestamp::now();
-    roll_back_voters(&cluster, follower_index).await;
-    crate::node_faults::wait_for_problem(&cluster, follower_index, "the voters lack").await;
+/// Waits until the follower reports its divergence, and a voter lists the rollback.
+async fn wait_for_rollback_report(cluster: &TestCluster, follower_index: usize) {
+    crate::node_faults::wait_for_problem(cluster, follower_index, "the voters lack").await;
     let voter = cluster.nodes.client().with_single_endpoint((follower_index + 1) % 4);
     wait_until("the voters have recorded the rollback", async || {
         let findings: Value = voter.get_json("/v1/findings").await.ok()?;
         findings.to_string().contains("rolled back").then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn follower_with_a_later_state_is_reported_and_acknowledges_nothing_until_a_restore() {
+    let (cluster, follower_index) = start_with_snapshots().await;
+    let start = Timestamp::now();
+    roll_back_voters(&cluster, follower_index).await;
+    wait_for_rollback_report(&cluster, follower_index).await;
     let event = json!({"type": "brake"}).to_string();
     let runs = ROBOTS.map(|name| run_agent(&cluster, name, "--drain-timeout 3", &event));
     for output in futures::future::join_all(runs).await {
@@ -96,4 +101,16 @@ async fn running_follower_is_no_evidence_against_a_rollback_of_the_voters() {
         let answer: Value = client.post_json("/v1/query", &query).await.unwrap();
         assert_eq!(answer["registry_confirmed"], false, "index={index}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the follower omits the rollback")]
+async fn known_issue_findings_of_a_diverged_follower_omit_the_rollback() {
+    let (cluster, follower_index) = start_with_snapshots().await;
+    roll_back_voters(&cluster, follower_index).await;
+    wait_for_rollback_report(&cluster, follower_index).await;
+    let follower = cluster.nodes.client().with_single_endpoint(follower_index);
+    let findings: Value =
+        wait_until("the follower answers", async || follower.get_json("/v1/findings").await.ok()).await;
+    assert!(findings.to_string().contains("rolled back"), "the follower omits the rollback: {findings}");
 }

@@ -1,5 +1,11 @@
 //! Nodes that do not see the cluster's archive.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use cbb_api::status::NodeState;
+
 use super::*;
 use crate::harness::Workspace;
 use crate::robot_session::enroll_robot;
@@ -162,6 +168,52 @@ async fn replaced_disk_is_refilled_while_the_archive_has_never_worked() {
     archive_everything(&cluster).await;
     restart_nodes(&cluster, |_| ()).await;
     incident.assert_unchanged(&cluster).await;
+}
+
+/// Starts a cluster whose object store denies each request, and answers none once the returned flag is set.
+async fn start_with_unusable_store() -> (TestCluster, Arc<AtomicBool>) {
+    let (workspace, is_hung) = (Workspace::new(), Arc::new(AtomicBool::new(false)));
+    let is_server_hung = is_hung.clone();
+    let handle_request = move || async move {
+        if is_server_hung.load(Ordering::Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        axum::http::StatusCode::FORBIDDEN
+    };
+    let endpoint = crate::http::start_mock_server(|_| axum::Router::new().fallback(handle_request)).await;
+    cbb_api::write_secret_file(&workspace.get_path("secret"), b"secret-of-this-test").unwrap();
+    let settings = format!(
+        "[archive.s3]\nendpoint = '{endpoint}'\nregion = 'us-east-1'\nbucket = 'fleet'\n\
+         access_key_id = 'recorder'\nsecret_access_key_file = '../../secret'\n"
+    );
+    let cluster = TestCluster::start_in(workspace, 3, &settings).await;
+    cluster.run("site create plant").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    (cluster, is_hung)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replaced disk stays recovering")]
+async fn known_issue_replaced_disk_stays_recovering_while_an_unadopted_store_hangs() {
+    const RECOVERY_TIMEOUT: Duration = Duration::from_secs(4);
+    let (cluster, is_hung) = start_with_unusable_store().await;
+    record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
+    is_hung.store(true, Ordering::Relaxed);
+    // The node sometimes recovers, depending on the order of its tasks at the start, so the replacement is repeated.
+    for _ in 0..50 {
+        cluster.nodes.kill_node(0).await.unwrap();
+        std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(0)).unwrap();
+        cluster.nodes.start_node(0).await.unwrap();
+        wait_until("the node is up, or its adoption has failed", async || {
+            let status = cluster.nodes.get_node_status(0).await.ok()?;
+            let has_problem = status.details?.problems.iter().any(|problem| problem.contains(PROBLEM));
+            (has_problem || status.state == NodeState::Up).then_some(())
+        })
+        .await;
+        let is_up = async || (cluster.nodes.get_node_status(0).await.ok()?.state == NodeState::Up).then_some(());
+        let result = tokio::time::timeout(RECOVERY_TIMEOUT, wait_until("the node is up", is_up)).await;
+        assert!(result.is_ok(), "the replaced disk stays recovering");
+    }
 }
 
 #[tokio::test]

@@ -199,8 +199,12 @@ async fn restore_without_last_node(cluster: &TestCluster) {
 
 /// Enrols a robot again in `site`, without its `removed_directory`, while the only node that knew it is declared lost.
 /// Returns the selection of its earlier events too.
-async fn enroll_again_without_node(site: &str, removed_directory: Option<&str>) -> (TestCluster, String) {
-    let (cluster, start) = (TestCluster::start().await, Timestamp::now());
+async fn enroll_again_without_node(
+    node_settings: &str,
+    site: &str,
+    removed_directory: Option<&str>,
+) -> (TestCluster, String) {
+    let (cluster, start) = (TestCluster::start_with(3, node_settings).await, Timestamp::now());
     enroll_robot(&cluster, "gate").await;
     cluster.run("site create yard").await.assert_success();
     cluster.run("robot enroll crane --site yard --robot-dir crane").await.assert_success();
@@ -227,7 +231,7 @@ async fn start_lost_node(cluster: &TestCluster) {
 }
 
 async fn assert_lost_node_returns_events(site: &str, removed_directory: Option<&str>) {
-    let (cluster, earlier_selection) = enroll_again_without_node(site, removed_directory).await;
+    let (cluster, earlier_selection) = enroll_again_without_node("", site, removed_directory).await;
     let _witness = start_witness(&cluster, "insurer").await;
     run_agent(&cluster, "cart", "", "").await.assert_success();
     let later_start = Timestamp::now();
@@ -272,7 +276,7 @@ async fn node_that_was_declared_lost_returns_the_events_of_another_site() {
 
 #[tokio::test]
 async fn answers_name_a_robot_whose_name_another_site_has_taken_after_a_restore() {
-    let (cluster, selection) = enroll_again_without_node("yard", Some("cart")).await;
+    let (cluster, selection) = enroll_again_without_node("", "yard", Some("cart")).await;
     let _witness = start_witness(&cluster, "insurer").await;
     run_agent(&cluster, "gate", "", "").await.assert_success();
     start_lost_node(&cluster).await;
@@ -299,6 +303,33 @@ async fn answers_name_a_robot_whose_name_another_site_has_taken_after_a_restore(
 #[should_panic(expected = "left: []")]
 async fn known_issue_namesake_at_another_site_hides_the_events_of_a_lost_node() {
     assert_lost_node_returns_events("yard", Some("cart")).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the answer omits the records that have not moved yet")]
+async fn known_issue_answer_lacks_the_events_of_a_robot_that_was_enrolled_again_until_they_move() {
+    let (cluster, selection) = enroll_again_without_node(FAULT_SETTING, "plant", Some("cart")).await;
+    for index in 0..2 {
+        cluster.nodes.wait_until_node_ready(index).await.unwrap();
+    }
+    run_agent(&cluster, "gate", "", "").await.assert_success();
+    // Full disks accept the merge of the two robots, and delay the move of the records.
+    (0..3).for_each(|index| {
+        set_faults(&cluster, index, NodeFaults { available_bytes: Some(100 << 20), ..NodeFaults::default() })
+    });
+    for index in 0..2 {
+        crate::node_faults::wait_for_problem(&cluster, index, "disk is full").await;
+    }
+    cluster.nodes.start_node(2).await.unwrap();
+    let answer = wait_until("a confirmed answer has the merged robot and its replicas", async || {
+        let answer = run_query(&cluster, &selection).await;
+        let is_merged = answer["selected"].as_array().unwrap().contains(&json!("cart"));
+        let is_available = !list_reasons(&answer).contains(&"cart replicas_unavailable".to_owned());
+        (is_merged && is_available && answer["registry_confirmed"] == true).then_some(answer)
+    })
+    .await;
+    let types = list_field(&answer["events"], "type");
+    assert_eq!(types, ["old_key", "cart"], "the answer omits the records that have not moved yet: {answer}");
 }
 
 /// Returns a robot from a node that was declared lost, and that reaches its peers while they cannot reach it.

@@ -203,12 +203,34 @@ fn known_issue_trimming_to_a_scope_widens_an_interval() {
         robot.seal();
         add_departure(robot, at(25_000));
     });
+    let [actual, expected] = evaluate_with_and_without_scope(robot).map(|it| it.events().next().unwrap().interval());
+    assert_eq!(actual, expected, "the scope decides");
+}
+
+#[test]
+#[should_panic(expected = "the scope decides")]
+fn known_issue_trimming_to_a_scope_starts_a_span_earlier() {
+    let robot = create_robot("cart", |robot| {
+        record_reports(robot, &[(20_000, None, None)], &[]);
+        let overflow = SystemEvent::Overflow { refused_count: 1, first_monotonic_time: 0, last_monotonic_time: 0 };
+        robot.record_system(at(20_500), &overflow);
+        record_reports(robot, &[(22_000, None, None)], &[]);
+        robot.seal();
+        add_departure(robot, at(25_000));
+    });
+    let [actual, expected] = evaluate_with_and_without_scope(robot).map(|answer| {
+        answer.get_summary().incomplete.iter().find(|span| span.reason == Reason::Overflow).unwrap().from
+    });
+    assert!(actual >= expected, "the scope decides: actual={actual} expected={expected}");
+}
+
+/// Returns the answers of a user of [`SITE`] and of an administrator, from second 19 to second 21.
+fn evaluate_with_and_without_scope(robot: Robot) -> [Answer; 2] {
     let answer = evaluate_all(&[robot], select(19_000, 21_000));
     let (header, mut trimmed) = (answer.get_header(), answer.get_robots()[0].clone());
     trimmed.trim_to_scope(header, &cbb_evidence::SiteScope::Sites([SITE.into()].into())).unwrap();
     let scoped = cbb_evidence::assemble(header.clone(), vec![trimmed]).unwrap();
-    let [actual, expected] = [&scoped, &answer].map(|it| it.events().next().unwrap().interval());
-    assert_eq!(actual, expected, "the scope decides");
+    [scoped, answer]
 }
 
 fn add_departure(robot: &mut Robot, time: i64) {
