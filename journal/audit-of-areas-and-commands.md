@@ -43,3 +43,6 @@ The needless selections are in `docs/simulator.md`.
 
 After the fixes for locations across a discontinuity, seeds 1 to 3 on a5457cd2 selected 3,899 robots with zones needlessly, 759 with poses, 1,164 with
 both and 3,881 with neither. Release b6ae856 had 3,913, 720, 1,171 and 3,887. Seed 1 also found [a false `elsewhere`](line-to-a-later-chain.md).
+
+On fb4b1f94, at a load of 50 to 150, those seeds selected 4,020 robots with zones needlessly, 817 with poses and 1,271 with both. The release
+had 3,913, 720 and 1,171. The share of the load in that difference was not measured. All three audits passed.
