@@ -10,7 +10,13 @@ use cbb_platform::{Platform, WorkClass};
 use crate::objects::Objects;
 use crate::{ArchiveError, Backend};
 
-const FORMAT_VERSION: u8 = 2;
+/// The version of an object whose contents have had only one format.
+const FIRST_VERSION: u8 = 2;
+
+/// Returns the associated data of an object. Later versions authenticate their number too.
+fn create_aad(path: &str, version: u8) -> Aad<Vec<u8>> {
+    Aad::from([path.as_bytes(), if version == FIRST_VERSION { &[] } else { std::slice::from_ref(&version) }].concat())
+}
 
 /// Reads and writes encrypted objects in a shared archive. An object is valid only at its own path.
 pub struct EncryptedObjects {
@@ -36,12 +42,22 @@ impl EncryptedObjects {
 
     /// Writes `contents` to `path` and reads it back. Returns the size of the object.
     pub async fn write(&self, path: String, contents: Vec<u8>) -> Result<usize, ArchiveError> {
-        let (key, aad, nonce) = (self.key.clone(), Aad::from(path.clone()), self.platform.generate_random());
+        self.write_with_version(path, FIRST_VERSION, contents).await
+    }
+
+    /// As [`Self::write`], for `contents` of the format `version`.
+    pub async fn write_with_version(
+        &self,
+        path: String,
+        version: u8,
+        contents: Vec<u8>,
+    ) -> Result<usize, ArchiveError> {
+        let (key, aad, nonce) = (self.key.clone(), create_aad(&path, version), self.platform.generate_random());
         let encrypt = move || {
             let mut body = zstd::encode_all(&contents[..], 0).expect("compression to a Vec cannot fail");
             let result = key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), aad, &mut body);
             result.expect("an object is smaller than 64 GiB");
-            [&[FORMAT_VERSION][..], &nonce, &body].concat()
+            [&[version][..], &nonce, &body].concat()
         };
         let bytes = self.platform.run_blocking(WorkClass::Repair, encrypt).await;
         let byte_count = bytes.len();
@@ -51,6 +67,11 @@ impl EncryptedObjects {
     /// Returns the contents of `path`, or nothing if every version is missing or not authentic. It makes a noncurrent
     /// version current again, so that no lifecycle rule removes it.
     pub async fn read(&self, path: &str) -> Result<Option<Vec<u8>>, ArchiveError> {
+        Ok(self.read_with_version(path).await?.map(|(_, contents)| contents))
+    }
+
+    /// As [`Self::read`], with the format version of the contents.
+    pub async fn read_with_version(&self, path: &str) -> Result<Option<(u8, Vec<u8>)>, ArchiveError> {
         match async { self.decrypt(path, self.objects.read(path).await?).await }.await {
             Err(ArchiveError::Damaged { .. }) => {}
             result => return result.map(Some),
@@ -66,12 +87,14 @@ impl EncryptedObjects {
         }
     }
 
-    async fn decrypt(&self, path: &str, bytes: Bytes) -> Result<Vec<u8>, ArchiveError> {
-        let (key, aad) = (self.key.clone(), Aad::from(path.to_owned()));
+    async fn decrypt(&self, path: &str, bytes: Bytes) -> Result<(u8, Vec<u8>), ArchiveError> {
+        let (key, owned_path) = (self.key.clone(), path.to_owned());
         let decrypt = move || {
-            let (nonce, body) = bytes.strip_prefix(&[FORMAT_VERSION])?.split_first_chunk::<NONCE_LEN>()?;
-            let mut body = body.to_vec();
-            zstd::decode_all(&*key.open_in_place(Nonce::assume_unique_for_key(*nonce), aad, &mut body).ok()?).ok()
+            let (&version, bytes) = bytes.split_first()?;
+            let (nonce, body) = bytes.split_first_chunk::<NONCE_LEN>()?;
+            let (aad, mut body) = (create_aad(&owned_path, version), body.to_vec());
+            let frame = key.open_in_place(Nonce::assume_unique_for_key(*nonce), aad, &mut body).ok()?;
+            Some((version, zstd::decode_all(&*frame).ok()?))
         };
         let contents = self.platform.run_blocking(WorkClass::Repair, decrypt).await;
         contents.ok_or_else(|| ArchiveError::Damaged { path: path.to_owned(), reason: "it is not authentic".into() })

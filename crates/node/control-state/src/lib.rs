@@ -9,6 +9,7 @@
 mod access;
 mod changes;
 mod command;
+mod earlier_versions;
 mod error;
 mod findings;
 mod fixed_locations;
@@ -30,10 +31,10 @@ mod state_archive;
 mod successors;
 mod superseded;
 mod transparency;
-mod version_1;
 
 pub use access::*;
 pub use command::{Command, Outcome};
+pub use earlier_versions::{TruncatedState, Version1State, Version2State};
 pub use error::CommandError;
 pub use findings::*;
 pub use fixed_locations::FixedLocation;
@@ -51,4 +52,3 @@ pub use state::{ControlState, Fleet};
 pub use state_archive::StateArchive;
 pub use superseded::RECOVERY_PASS_COUNT;
 pub use transparency::*;
-pub use version_1::Version1State;

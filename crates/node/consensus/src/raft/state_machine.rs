@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use cbb_control_state::{ControlState, Fleet, Outcome, Version1State};
+use cbb_control_state::{ControlState, Fleet, Outcome, TruncatedState, Version1State, Version2State};
 use cbb_format::FleetId;
 use cbb_platform::{Platform, WorkClass};
 use futures::{Stream, TryStreamExt};
@@ -83,14 +83,23 @@ impl AppliedState {
 
     /// Decodes a snapshot, or returns `None` if its checksum does not match.
     pub fn decode_snapshot(bytes: &[u8], path: &Path) -> Result<Option<Self>, ControlError> {
-        let decode_frame = |frame: Frame<'_>| {
-            if frame.version != 1 {
-                return frame.decode(path);
-            }
-            let (log_id, membership, Version1State(state), recent) = frame.decode(path)?;
-            Ok(Self { log_id, membership, state, recent })
+        let decode_frame = |frame: Frame<'_>| match frame.version {
+            1 => frame.decode(path).map(|fields: (_, _, Version1State, _)| Self::from_earlier_version(fields)),
+            2 => frame.decode(path).map(|fields: (_, _, Version2State, _)| Self::from_earlier_version(fields)),
+            _ => frame.decode(path),
         };
         Frame::parse(bytes).map(decode_frame).transpose()
+    }
+
+    fn from_earlier_version<const FIELD_COUNT: usize>(
+        (log_id, membership, state, recent): (
+            Option<LogId>,
+            StoredMembership,
+            TruncatedState<FIELD_COUNT>,
+            RecentProposals,
+        ),
+    ) -> Self {
+        Self { log_id, membership, state: state.0, recent }
     }
 
     pub fn encode_snapshot(&self) -> Snapshot {

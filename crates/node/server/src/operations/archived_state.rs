@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cbb_archive::{ArchiveError, EncryptedObjects};
-use cbb_control_state::{Command, ControlState, StateArchive};
+use cbb_control_state::{Command, ControlState, StateArchive, Version2State};
 use cbb_format::{Finding, FindingKind};
 use cbb_platform::WorkClass;
 use cbb_storage::{DamageKind, DamageReport};
@@ -26,6 +26,8 @@ use crate::audit::ArchivedLengths;
 
 /// A copy is `control/NUMBER-VERSION-NODE`. Nodes write concurrently, and no two may write one path.
 const PREFIX: &str = "control";
+/// The format version of a copy, which is that of its control state.
+const FORMAT_VERSION: u8 = 3;
 /// The earlier copies that stay, in case the latest is damaged.
 const KEPT_COPY_COUNT: usize = 2;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,6 +44,21 @@ pub(super) struct ArchivedState {
     pub time: i64,
     audit_lengths: ArchivedLengths,
     pub state: ControlState,
+}
+
+impl ArchivedState {
+    /// Returns nothing if `bytes` are malformed, and fails if `version` is that of a later release.
+    fn decode(path: &str, version: u8, bytes: &[u8]) -> Result<Option<Self>, ArchiveError> {
+        let convert =
+            |(time, audit_lengths, state): (_, _, Version2State)| Self { time, audit_lengths, state: state.0 };
+        match version {
+            2 => Ok(postcard::from_bytes(bytes).ok().map(convert)),
+            FORMAT_VERSION => Ok(postcard::from_bytes(bytes).ok()),
+            _ => Err(ArchiveError::Config(format!(
+                "{path} has format version {version}; this release reads up to {FORMAT_VERSION}"
+            ))),
+        }
+    }
 }
 
 /// Returns the field at `index` of a copy's file name.
@@ -62,7 +79,8 @@ pub(super) async fn read_latest_copy(
 ) -> Result<(Option<ArchivedState>, Vec<String>), ArchiveError> {
     let mut damaged_paths = Vec::new();
     for (_, path) in copies.iter().rev() {
-        match objects.read(path).await?.and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
+        let object = objects.read_with_version(path).await?;
+        match object.map(|(version, bytes)| ArchivedState::decode(path, version, &bytes)).transpose()?.flatten() {
             Some(copy) => return Ok((Some(copy), damaged_paths)),
             None => damaged_paths.push(path.clone()),
         }
@@ -211,7 +229,8 @@ async fn write_copy(node: &Node, min_version: u64) -> Result<usize, ArchiveError
     let path = format!("{PREFIX}/{:012}-{:020}-{}", state.state_archive.reserved_number, state.version, node.id);
     let copy = ArchivedState { time, audit_lengths, state };
     let encode = move || postcard::to_stdvec(&copy).expect("serialization to a Vec cannot fail");
-    let byte_count = objects.write(path, node.platform.run_blocking(WorkClass::Repair, encode).await).await?;
+    let contents = node.platform.run_blocking(WorkClass::Repair, encode).await;
+    let byte_count = objects.write_with_version(path, FORMAT_VERSION, contents).await?;
     for (number, path) in copies.iter().rev().skip(KEPT_COPY_COUNT) {
         let marker_path = progress::format_marker_path(*number);
         if let Err(error) = tokio::try_join!(biased; objects.delete(&marker_path), objects.delete(path)) {

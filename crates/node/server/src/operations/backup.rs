@@ -10,7 +10,9 @@ use cbb_api::nodes::{CertificateAuthority, Membership};
 use cbb_archive::{ArchiveError, EncryptedObjects};
 use cbb_consensus::ControlError;
 pub use cbb_consensus::save_superseded_state;
-use cbb_control_state::{Command, CommandError, ControlState, RECOVERY_PASS_COUNT, Restoration, Version1State};
+use cbb_control_state::{
+    Command, CommandError, ControlState, RECOVERY_PASS_COUNT, Restoration, TruncatedState, Version1State, Version2State,
+};
 use cbb_crypto::sha256;
 use cbb_format::{Hash, NodeId, PublicKey};
 use cbb_platform::{Platform, WorkClass};
@@ -24,7 +26,8 @@ use crate::identity::list_seeds;
 use crate::{Node, NodeIdentity};
 
 /// A backup file is this line, the SHA-256 of the rest, and a [`Backup`] in postcard.
-const HEADER: &str = "cbb backup 2\n";
+const HEADER: &str = "cbb backup 3\n";
+const VERSION_2_HEADER: &str = "cbb backup 2\n";
 const VERSION_1_HEADER: &str = "cbb backup 1\n";
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -115,6 +118,9 @@ pub struct Backup {
     /// Robots pin these keys, so a restored node must have them.
     keys: BTreeMap<NodeId, NodeKeys>,
 }
+
+/// The fields of a [`Backup`] whose state has an earlier format version.
+type EarlierFields<State> = (i64, bool, Vec<String>, State, CertificateAuthority, BTreeMap<NodeId, NodeKeys>);
 
 /// Returns the contents of a backup file. It works without a Raft majority.
 pub async fn create_backup(node: &Node, is_confirmed: bool) -> Result<Vec<u8>, CommandError> {
@@ -214,26 +220,28 @@ impl Backup {
 
     /// Checks and decodes the contents of a backup file.
     pub fn decode(bytes: &[u8]) -> Result<Self, BackupError> {
-        let is_version_1 = bytes.starts_with(VERSION_1_HEADER.as_bytes());
-        let contents = match bytes.strip_prefix(if is_version_1 { VERSION_1_HEADER } else { HEADER }.as_bytes()) {
-            Some(contents) => contents,
+        let mut headers = [HEADER, VERSION_2_HEADER, VERSION_1_HEADER].into_iter();
+        let (header, contents) = match headers.find_map(|it| Some((it, bytes.strip_prefix(it.as_bytes())?))) {
+            Some(parts) => parts,
             None if bytes.starts_with(HEADER_PREFIX.as_bytes()) => return Err(BackupError::UnsupportedVersion),
             None => return Err(BackupError::NotBackup),
         };
         let backup = match contents.split_first_chunk() {
-            Some((digest, body)) if *digest == sha256(&[body]).0 => match is_version_1 {
-                true => Self::decode_version_1(body),
-                false => postcard::from_bytes(body),
+            Some((digest, body)) if *digest == sha256(&[body]).0 => match header {
+                VERSION_1_HEADER => postcard::from_bytes(body)
+                    .map(|fields: EarlierFields<Version1State>| Self::from_earlier_version(fields)),
+                VERSION_2_HEADER => postcard::from_bytes(body)
+                    .map(|fields: EarlierFields<Version2State>| Self::from_earlier_version(fields)),
+                _ => postcard::from_bytes(body),
             },
             _ => return Err(BackupError::Damaged("its checksum does not match".to_owned())),
         };
         backup.map_err(|error| BackupError::Damaged(error.to_string()))
     }
 
-    fn decode_version_1(body: &[u8]) -> postcard::Result<Self> {
-        let (time, is_confirmed, unreachable_nodes, Version1State(state), authority, keys) =
-            postcard::from_bytes(body)?;
-        Ok(Self { time, is_confirmed, unreachable_nodes, state, authority, keys })
+    fn from_earlier_version<const FIELD_COUNT: usize>(fields: EarlierFields<TruncatedState<FIELD_COUNT>>) -> Self {
+        let (time, is_confirmed, unreachable_nodes, TruncatedState(state), authority, keys) = fields;
+        Self { time, is_confirmed, unreachable_nodes, state, authority, keys }
     }
 
     /// Writes the identity file of the stopped node called `name`. Returns `false` if the node keeps its own key.
