@@ -15,11 +15,13 @@ mod range;
 mod schema;
 mod seal;
 mod segment;
+mod sources;
 mod stored_record;
 mod summary;
 pub mod system;
 mod time;
 mod token;
+pub mod watermark;
 
 pub use cbb_crypto::{Hash, KeyId, PublicKey, Signature, SigningKey};
 pub use entry::{Entry, EntryDelay, EntryFlags, Header, Payload, SALT_RUN_LENGTH, Salt, SaltSeed};
@@ -35,7 +37,9 @@ pub use segment::{
     Compression, DecodedSegment, Segment, SegmentBuilder, decode_batch, decode_run, row_flags, slice_segment,
     widen_to_salt_runs,
 };
+pub use sources::{LossOrigin, SourceDescription, SourceGuarantee, SourceList, SourceTimeBasis};
 pub use stored_record::{CitationDigest, RecordMetadata, StoredRecord, UncheckedMetadata};
 pub use summary::{AnchorSummary, ClockReading, NameHash, Summary, SummaryFlags};
 pub use time::{Beacon, NANOSECONDS_PER_SECOND, TimeInterval, Timestamp};
 pub use token::{Citation, Token, TokenSignature};
+pub use watermark::Watermark;

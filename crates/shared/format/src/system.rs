@@ -4,7 +4,7 @@ use bytes::BufMut;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Reader, WriteExt, write_option};
-use crate::{Beacon, ChainId, FleetId, FormatError, Hash, Name, PublicKey, TimeInterval, loss};
+use crate::{Beacon, ChainId, FleetId, FormatError, Hash, Name, PublicKey, TimeInterval, Watermark, loss};
 
 /// Event types with this prefix are reserved.
 pub const TYPE_PREFIX: &str = "cbb.";
@@ -108,6 +108,7 @@ pub enum SystemEvent {
     Clock {
         first_boot: u32,
     },
+    Watermark(Watermark),
 }
 
 fn write_public_key(public_key: &PublicKey, output: &mut Vec<u8>) {
@@ -133,6 +134,7 @@ impl SystemEvent {
             Self::Key { .. } => KEY,
             Self::Loss { max_age_ns, .. } => loss::get_entry_type(*max_age_ns),
             Self::Clock { .. } => CLOCK,
+            Self::Watermark(watermark) => watermark.get_entry_type(),
         }
     }
 
@@ -171,6 +173,7 @@ impl SystemEvent {
                 }
             }
             Self::Clock { first_boot } => output.put_u32_le(*first_boot),
+            Self::Watermark(watermark) => watermark.write(&mut output),
         }
         output
     }
@@ -216,7 +219,7 @@ impl SystemEvent {
                     max_age_ns,
                     boot_count: if payload.len() > 8 { u16::from_le_bytes(reader.read_array()?) } else { 0 },
                 },
-                None => return Ok(None),
+                None => return Ok(Watermark::decode(event_type, payload).map(Self::Watermark)),
             },
         };
         reader.finish()?;
