@@ -55,6 +55,8 @@ enum Location {
     Mounted(PathBuf, String, OnceLock<Arc<dyn ObjectStore>>),
     /// A directory of this node, which is created on first use.
     Private(PathBuf, OnceLock<Arc<dyn ObjectStore>>),
+    /// A store that only this node reaches.
+    PrivateStore(Arc<dyn ObjectStore>),
 }
 
 fn open_directory(directory: &Path) -> object_store::Result<LocalFileSystem> {
@@ -69,6 +71,11 @@ impl Backend {
     /// Uses `directory` on this node's own disk. It is not touched before the first request.
     pub fn new_private(directory: PathBuf) -> Self {
         Self(Location::Private(directory, OnceLock::new()))
+    }
+
+    /// Uses `store` in place of a directory on this node's own disk, as on a simulated disk.
+    pub fn new_private_store(store: Arc<dyn ObjectStore>) -> Self {
+        Self(Location::PrivateStore(store))
     }
 
     /// Uses the objects below `prefix` in `store`, which all nodes reach.
@@ -117,7 +124,7 @@ impl Backend {
     }
 
     pub(crate) fn is_shared(&self) -> bool {
-        !matches!(self.0, Location::Private(..))
+        !matches!(self.0, Location::Private(..) | Location::PrivateStore(_))
     }
 
     pub(crate) fn get_version_lister(&self) -> Option<&VersionLister> {
@@ -146,7 +153,7 @@ impl Backend {
     /// Returns the file of the object at `path`, if the objects are in a directory.
     pub(crate) fn get_file_path(&self, path: &str) -> Option<PathBuf> {
         match &self.0 {
-            Location::Shared(..) => None,
+            Location::Shared(..) | Location::PrivateStore(_) => None,
             Location::Mounted(directory, prefix, _) => Some(directory.join(prefix).join(path)),
             Location::Private(directory, _) => Some(directory.join(path)),
         }
@@ -166,7 +173,7 @@ impl Backend {
     pub(crate) async fn get_store(&self) -> object_store::Result<&Arc<dyn ObjectStore>> {
         let describe = |reason: String| object_store::Error::Generic { store: "directory", source: reason.into() };
         match &self.0 {
-            Location::Shared(store, _) => Ok(store),
+            Location::Shared(store, _) | Location::PrivateStore(store) => Ok(store),
             Location::Mounted(.., store) | Location::Private(_, store) if let Some(store) = store.get() => Ok(store),
             Location::Mounted(directory, prefix, store) => {
                 let directory = directory.clone();

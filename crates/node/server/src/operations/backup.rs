@@ -1,7 +1,7 @@
 //! Backup and restore of the control state and the keys. Recorded data is in the archive.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -251,12 +251,31 @@ impl Backup {
         name: &str,
         config: &NodeConfig,
     ) -> Result<bool, BackupError> {
+        let path = &config.identity_file;
+        let build_error = || BackupError::ForeignIdentity(path.clone());
+        let existing = path.exists().then(|| NodeIdentity::load(path).map_err(|_| build_error())).transpose()?;
+        let (identity, has_own_key) = self.build_identity(name, existing, path)?;
+        if platform.network.connect(&config.listen_address.to_string()).await.is_ok() {
+            return Err(BackupError::OwnNodeRunning(name.to_owned()));
+        }
+        cbb_api::write_secret_file(path, &identity.to_json())
+            .map_err(|cause| BackupError::Io { path: path.clone(), cause })?;
+        Ok(!has_own_key)
+    }
+
+    /// Returns the restored identity of the node called `name`, and whether the node keeps the key of `existing`,
+    /// which is the contents of the identity file at `path`.
+    pub fn build_identity(
+        &self,
+        name: &str,
+        existing: Option<NodeIdentity>,
+        path: &Path,
+    ) -> Result<(NodeIdentity, bool), BackupError> {
         let node = self.state.nodes.get_by_name(name).ok_or_else(|| {
             let names: Vec<&str> = self.state.nodes.iter_members().map(|node| node.name.as_str()).collect();
             CommandError::not_found("node", format!("{name:?}; the backup has {}", names.join(", ")))
         })?;
         let keys = self.keys.get(&node.id).ok_or_else(|| BackupError::Damaged(format!("it has no key of {name}")))?;
-        let path = &config.identity_file;
         let mut identity = NodeIdentity {
             key_seed: keys.key_seed,
             other_key_seeds: keys.other_key_seeds.clone(),
@@ -271,11 +290,10 @@ impl Backup {
         };
 
         let mut has_own_key = false;
-        if path.exists() {
-            let existing = NodeIdentity::load(path).ok().filter(|existing| {
-                (existing.membership.fleet, existing.membership.node_id) == (self.state.fleet.id, node.id)
-            });
-            let existing = existing.ok_or_else(|| BackupError::ForeignIdentity(path.clone()))?;
+        if let Some(existing) = existing {
+            if (existing.membership.fleet, existing.membership.node_id) != (self.state.fleet.id, node.id) {
+                return Err(BackupError::ForeignIdentity(path.to_owned()));
+            }
             // Robots may have pinned any key of the backup or of the file.
             let mut seeds = BTreeSet::from([identity.key_seed, existing.key_seed]);
             seeds.extend(identity.other_key_seeds.iter().chain(&existing.other_key_seeds));
@@ -288,12 +306,7 @@ impl Backup {
             seeds.remove(&identity.key_seed);
             identity.other_key_seeds = Vec::from_iter(seeds);
         }
-        if platform.network.connect(&config.listen_address.to_string()).await.is_ok() {
-            return Err(BackupError::OwnNodeRunning(name.to_owned()));
-        }
-        cbb_api::write_secret_file(path, &identity.to_json())
-            .map_err(|cause| BackupError::Io { path: path.clone(), cause })?;
-        Ok(!has_own_key)
+        Ok((identity, has_own_key))
     }
 
     /// Fails if a node of the backup accepts connections.
