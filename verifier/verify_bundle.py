@@ -743,7 +743,7 @@ ZoneMap = dict[str, list[Polygon]]
 
 
 class Header(JsonObject):
-    version: int = Field(default=1, ge=1, le=3)
+    version: int = Field(default=1, ge=1, le=4)
     fleet: Bytes16
     selection: Selection
     site: Site
@@ -876,8 +876,8 @@ def decompress_block(block: bytes) -> bytes:
 
 def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, list[Section]]:
     """Return the manifest and the other sections, all covered by a recorder key's signature."""
-    preambles = (b"cbb bundle\n\x01", b"cbb bundle\n\x02", b"cbb bundle\n\x03")
-    require(data.startswith(preambles), "the file is not a bundle of version 1, 2 or 3")
+    preambles = tuple(b"cbb bundle\n" + bytes([version]) for version in (1, 2, 3, 4))
+    require(data.startswith(preambles), "the file is not a bundle of version 1 to 4")
     reader = Reader(data, offset=12)
     sections = []
     while not reader.is_at_end():

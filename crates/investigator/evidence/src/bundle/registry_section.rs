@@ -102,7 +102,7 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
     let RobotDocument { record, is_available, findings, presence, presence_seals, reference_seal, is_continuous } =
         robot;
     let presence = match (header.version, presence, presence_seals, reference_seal, is_continuous) {
-        (BundleVersion::V2 | BundleVersion::V3, presence, None, None, None) if header.attested_holes.is_empty() => {
+        (version, presence, None, None, None) if version > BundleVersion::V1 && header.attested_holes.is_empty() => {
             presence
         }
         (BundleVersion::V1, None, Some(seals), Some(reference), Some(is_continuous)) => {

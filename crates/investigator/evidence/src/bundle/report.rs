@@ -179,9 +179,7 @@ impl Report {
             "Incomplete robots whose stored entries are not in the bundle, because the recorder states that those are elsewhere",
             match answer.header.version {
                 BundleVersion::V1 => answer.header.attested_holes.len(),
-                BundleVersion::V2 | BundleVersion::V3 => {
-                    answer.robots.iter().flat_map(|it| &it.presence).filter(|it| !it.holes.is_empty()).count()
-                }
+                _ => answer.robots.iter().flat_map(|it| &it.presence).filter(|it| !it.holes.is_empty()).count(),
             },
         );
         add_count(attested, "unsealed", "Events that were salvaged without the robot's signature", counts.unsealed);

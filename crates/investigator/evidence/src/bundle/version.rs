@@ -12,9 +12,11 @@ pub enum BundleVersion {
     V1 = 1,
     /// Keeps a location in force across a discontinuity, and covers a robot without a quorum.
     V2 = 2,
+    /// Covers a robot that has declared no loss, and locates it by the times of its entries.
+    V3 = 3,
     /// The current version.
     #[default]
-    V3 = 3,
+    V4 = 4,
 }
 
 impl BundleVersion {
@@ -38,6 +40,7 @@ impl TryFrom<u8> for BundleVersion {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
+            4 => Ok(Self::V4),
             _ => Err(VerifyError::UnsupportedVersion { actual, supported: Self::default().into() }),
         }
     }

@@ -16,6 +16,8 @@ const VERSION_1_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..
 
 /// What the release with version 2 wrote. These bundles are never regenerated either.
 const VERSION_2_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-2");
+/// What the release with version 3 wrote.
+const VERSION_3_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-3");
 
 /// Returns what any verifier must compute. An event is `[robot, sequence, context, earliest, latest]`.
 fn describe_answer(bundle: &VerifiedBundle) -> Value {
@@ -81,8 +83,15 @@ fn version_2_vectors_give_their_stated_results() {
 }
 
 #[test]
+fn version_3_vectors_give_their_stated_results() {
+    assert!(!check_vectors(Path::new(VERSION_3_DIRECTORY)).is_empty());
+}
+
+#[test]
 fn version_byte_must_equal_the_signed_version() {
-    for (directory, version) in [(DIRECTORY, 1), (DIRECTORY, 2), (VERSION_1_DIRECTORY, 2), (VERSION_2_DIRECTORY, 3)] {
+    for (directory, version) in
+        [(DIRECTORY, 1), (DIRECTORY, 3), (VERSION_1_DIRECTORY, 2), (VERSION_2_DIRECTORY, 3), (VERSION_3_DIRECTORY, 4)]
+    {
         let mut file = fs::read(Path::new(directory).join("zone.cbb")).unwrap();
         file[b"cbb bundle\n".len()] = version;
         assert!(verify(&file, 0).unwrap_err().to_string().contains("differs from the signed version"));

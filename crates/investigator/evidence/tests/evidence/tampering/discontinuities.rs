@@ -271,7 +271,7 @@ fn export_omitted_target() -> Vec<u8> {
 
 impl Suite {
     pub(super) fn add_discontinuity_cases(&mut self) {
-        let (file, description) = (export_locations(BundleVersion::V3), "Poses from before a discontinuity");
+        let (file, description) = (export_locations(BundleVersion::default()), "Poses from before a discontinuity");
         let forged = forge(&file, |contents| contents.manifest.claims.selected.retain(|name| name != "overflow"));
         self.reject(
             "overflow-as-elsewhere",
@@ -307,7 +307,7 @@ impl Suite {
 
 #[test]
 fn pose_excludes_a_robot_only_across_an_unbroken_chain() {
-    let summary = verify(&export_locations(BundleVersion::V3), 0).unwrap().answer.get_summary().clone();
+    let summary = verify(&export_locations(BundleVersion::default()), 0).unwrap().answer.get_summary().clone();
     assert_eq!(summary.elsewhere, ["oldest-usable-pose", "pose-after-overflow", "replaced-later", "salvaged"]);
     assert_eq!(summary.selected, ["cloned", "old-pose", "overflow", "replaced-moving", "returned"]);
     assert_eq!(summary.unlocated, ["old-pose", "overflow", "returned"]);
