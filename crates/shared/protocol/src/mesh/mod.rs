@@ -26,7 +26,7 @@ use crate::TlsStream;
 use crate::tls::KeyRing;
 
 /// The ALPN name of this protocol version.
-const PROTOCOL: &[u8] = b"cbb-node/3";
+const PROTOCOL: &[u8] = b"cbb-node/4";
 /// The limit on one request or response, attachment included.
 const MAX_FRAME_BYTES: usize = 512 << 20;
 
