@@ -1,7 +1,7 @@
 //! `cbb audit`.
 
 use cbb_api::Request;
-use cbb_api::audit::{AUDIT_PATH, AuditEntryInfo, AuditList, DEFAULT_AUDIT_LIMIT};
+use cbb_api::audit::{AUDIT_PATH, AuditEntryInfo, AuditList, DEFAULT_AUDIT_LIMIT, UnverifiedPeriodInfo};
 use futures::future::join_all;
 
 use crate::context::Context;
@@ -10,6 +10,8 @@ use crate::output::{ListFormat, escape_control_characters, print_json, print_tab
 
 /// How much of an entry's details the table shows.
 const DETAILS_CHARACTER_COUNT: usize = 160;
+/// How many of the newest unverified periods are printed.
+const MAX_PRINTED_PERIODS: usize = 5;
 
 /// Verify and list the audit log of queries, exports, holds and administrative acts
 #[derive(clap::Args)]
@@ -17,7 +19,8 @@ const DETAILS_CHARACTER_COUNT: usize = 160;
   cbb audit --action export
   cbb audit --user alice --from 2027-01-01T00:00:00Z --format json
 
-Exits with status 3 if entries were changed or removed, or cannot be reached.")]
+Exits with status 3 if entries were changed or removed, cannot be reached, or left with a lost node.
+Periods that no running node has attested, as around a restart, are listed as unverified.")]
 pub struct Arguments {
     /// Only entries from this RFC 3339 time on
     #[arg(long, value_name = "TIME")]
@@ -37,6 +40,9 @@ pub struct Arguments {
     /// How many of the newest matching entries to list
     #[arg(long, value_name = "N", default_value_t = DEFAULT_AUDIT_LIMIT)]
     limit: usize,
+    /// Also exit with status 3 if any period is unverified
+    #[arg(long)]
+    strict: bool,
     #[arg(long, value_enum, default_value_t)]
     format: ListFormat,
 }
@@ -73,7 +79,23 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     for problem in &list.problems {
         eprintln!("incomplete: {}", escape_control_characters(problem));
     }
-    Ok(if list.problems.is_empty() { ExitStatus::Success } else { ExitStatus::Incomplete })
+    if arguments.strict || matches!(arguments.format, ListFormat::Table) {
+        print_unverified_periods(list.unverified.clone());
+    }
+    let is_complete = list.problems.is_empty() && (list.unverified.is_empty() || !arguments.strict);
+    Ok(if is_complete { ExitStatus::Success } else { ExitStatus::Incomplete })
+}
+
+fn print_unverified_periods(mut periods: Vec<UnverifiedPeriodInfo>) {
+    periods.sort_by_cached_key(|period| period.to.parse::<jiff::Timestamp>().ok());
+    let omitted_count = periods.len().saturating_sub(MAX_PRINTED_PERIODS);
+    for UnverifiedPeriodInfo { node, from, to } in &periods[omitted_count..] {
+        let (node, from, to) = (escape_control_characters(node), shorten_time(from), shorten_time(to));
+        eprintln!("unverified: no process of {node} has attested its entries from {from} to {to}");
+    }
+    if omitted_count > 0 {
+        eprintln!("unverified: {omitted_count} earlier period(s); --format json lists all of them");
+    }
 }
 
 fn format_row(entry: AuditEntryInfo) -> [String; 6] {

@@ -174,10 +174,11 @@ async fn node_with_a_new_disk_is_up_only_when_it_has_every_chain() {
 
 /// Returns a cluster whose first node is cut off from its peers, and has the only entry of a query.
 async fn query_isolated_node() -> TestCluster {
-    isolate_and_query(TestCluster::start_with(3, FAULT_SETTING).await).await
+    isolate_and_query(TestCluster::start_with(3, FAULT_SETTING).await).await.0
 }
 
-async fn isolate_and_query(cluster: TestCluster) -> TestCluster {
+/// Also returns the time of the query's entry.
+async fn isolate_and_query(cluster: TestCluster) -> (TestCluster, jiff::Timestamp) {
     let client = cluster.nodes.client().with_single_endpoint(0);
     // This brings the node's registry up to date.
     client.get_json::<Value>("/v1/audit").await.unwrap();
@@ -194,7 +195,9 @@ async fn isolate_and_query(cluster: TestCluster) -> TestCluster {
         .fetch_bytes(&cbb_api::Request::post("/v1/query", &serde_json::json!({"selection": selection})))
         .await
         .unwrap();
-    cluster
+    let request = cbb_api::Request::get("/v1/audit").with_parameter("local", Some(true));
+    let list: Value = client.fetch_json(&request.with_parameter("action", Some("query"))).await.unwrap();
+    (cluster, list_field(&list["entries"], "time")[0].parse().unwrap())
 }
 
 #[tokio::test]
@@ -215,28 +218,25 @@ async fn entries_of_an_isolated_node_are_listed_or_the_node_is_named() {
 #[tokio::test]
 async fn names_the_period_of_an_isolated_node_that_lost_its_disk() {
     let start = jiff::Timestamp::now();
-    let cluster = query_isolated_node().await;
-    let query_time = jiff::Timestamp::now();
+    let (cluster, query_time) = isolate_and_query(TestCluster::start_with(3, FAULT_SETTING).await).await;
     replace_disk(&cluster, 0).await;
     let expected = "node-1 was unreachable and then lost its disk";
     cluster.run("audit --action query").await.assert_error(3, expected);
     let output = cluster.run(&format!("audit --from {query_time} --to {query_time}")).await.assert_error(3, expected);
-    assert_eq!((output.stderr.lines().count(), output.stdout.contains("audit.gap")), (1, false), "{output:?}");
+    assert_eq!(
+        (output.stderr.matches("incomplete:").count(), output.stdout.contains("audit.gap")),
+        (1, false),
+        "{output:?}"
+    );
     cluster.run(&format!("audit --to {start}")).await.assert_success();
     cluster.run(&format!("audit --from {}", jiff::Timestamp::now())).await.assert_success();
 }
 
 #[tokio::test]
-async fn names_no_period_for_a_node_that_was_stopped_until_it_got_a_new_disk() {
+async fn reports_no_loss_for_a_node_that_was_killed_and_got_a_new_disk() {
     let cluster = TestCluster::start().await;
     record_chain(&cluster).await;
     cluster.nodes.kill_node(1).await.unwrap();
-    let is_down = async || cluster.run("status --check").await.status == 3;
-    let end = tokio::time::Instant::now() + std::time::Duration::from_secs(3);
-    wait_until("the node has been down for longer than an isolated one waits", async || {
-        (is_down().await && tokio::time::Instant::now() > end).then_some(())
-    })
-    .await;
     replace_disk(&cluster, 1).await;
     cluster.run("audit").await.assert_success();
 }
@@ -263,25 +263,15 @@ async fn copy_first_disk(cluster: &TestCluster) -> PathBuf {
     let (directory, copy) = (cluster.nodes.get_node_data_directory(0), cluster.get_path("old-disk"));
     assert!(tokio::process::Command::new("cp").arg("-a").args([directory, &copy]).status().await.unwrap().success());
     cluster.run(START).await.assert_success();
-    // The peers observe the new process meanwhile.
     record_chain(cluster).await;
     copy
 }
 
 /// Lets the first node serve a query in isolation, kills all nodes, and rolls back that node's whole machine.
-async fn roll_back_isolated_machine() -> TestCluster {
+async fn roll_back_isolated_machine() -> (TestCluster, jiff::Timestamp) {
     let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
     let copy = copy_first_disk(&cluster).await;
-    let read_generations = |directory: &std::path::Path| -> Option<(u64, Vec<(u32, u64)>)> {
-        serde_json::from_slice(&std::fs::read(directory.join("audit/generation")).ok()?).ok()
-    };
-    let old_generation = read_generations(&copy).unwrap_or_default().0;
-    wait_until("a peer has saved a later generation", async || {
-        let (_, peer_values) = read_generations(cluster.nodes.get_node_data_directory(1))?;
-        peer_values.into_iter().find(|(node, value)| *node == 1 && *value > old_generation)
-    })
-    .await;
-    let cluster = isolate_and_query(cluster).await;
+    let (cluster, query_time) = isolate_and_query(cluster).await;
     for index in 0..3 {
         cluster.nodes.kill_node(index).await.unwrap();
     }
@@ -289,7 +279,7 @@ async fn roll_back_isolated_machine() -> TestCluster {
     std::fs::rename(copy, cluster.nodes.get_node_data_directory(0)).unwrap();
     _ = std::fs::remove_file(cluster.nodes.get_node_config(0).identity_file.with_added_extension("audit"));
     (0..3).for_each(|index| set_faults(&cluster, index, Default::default()));
-    cluster
+    (cluster, query_time)
 }
 
 async fn start_nodes_in_turn(cluster: &TestCluster, indexes: [usize; 3]) {
@@ -300,27 +290,55 @@ async fn start_nodes_in_turn(cluster: &TestCluster, indexes: [usize; 3]) {
     cluster.run(START).await.assert_success();
 }
 
-#[tokio::test]
-async fn names_the_period_of_an_isolated_node_whose_whole_machine_is_rolled_back() {
-    let cluster = roll_back_isolated_machine().await;
-    start_nodes_in_turn(&cluster, [1, 2, 0]).await;
-    cluster.run("audit --action query").await.assert_error(3, "node-1 was unreachable and then lost its disk");
+/// Returns the nodes whose entries at `time` are unverified.
+async fn list_unverified_nodes(cluster: &TestCluster, time: jiff::Timestamp) -> Vec<String> {
+    let list = cluster.run(&format!("audit --from {time} --to {time} --format json")).await.parse_json();
+    list_field(&list["unverified"], "node").into_iter().map(str::to_owned).collect()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the query is omitted silently")]
-async fn known_issue_rolled_back_machine_that_starts_before_its_peers_hides_its_audit_entries() {
-    let cluster = roll_back_isolated_machine().await;
-    cluster.nodes.start_node(0).await.unwrap();
-    let client = cluster.nodes.client().with_single_endpoint(0);
-    wait_until("the node has checked its disk", async || client.get_json::<Value>("/v1/audit").await.ok()).await;
+async fn names_the_period_of_a_rolled_back_machine_whichever_node_starts_first() {
+    for start_order in [[1, 2, 0], [0, 1, 2]] {
+        let (cluster, query_time) = roll_back_isolated_machine().await;
+        start_nodes_in_turn(&cluster, start_order).await;
+        assert!(list_unverified_nodes(&cluster, query_time).await.contains(&"node-1".to_owned()));
+        let command = format!("audit --strict --from {query_time} --to {query_time}");
+        cluster.run(&command).await.assert_error(3, "no process of node-1 has attested its entries");
+        cluster.run(&format!("audit --strict --from {}", jiff::Timestamp::now())).await.assert_success();
+    }
+}
+
+#[tokio::test]
+async fn process_attests_its_isolation_and_its_shutdown_but_not_its_downtime() {
+    let (cluster, query_time) = isolate_and_query(TestCluster::start_with(3, FAULT_SETTING).await).await;
+    (0..3).for_each(|index| set_faults(&cluster, index, Default::default()));
+    let is_healed = async || (cluster.run("audit").await.status == 0).then_some(());
+    wait_until("the partition has ended", is_healed).await;
+    wait_until_committed(&cluster).await;
+    cluster.nodes.stop_node(0).await.unwrap();
+    let downtime = jiff::Timestamp::now();
     cluster.run(START).await.assert_success();
-    let output = cluster.run("audit --action query").await;
-    assert!(output.status == 3 || output.stdout.contains("query"), "the query is omitted silently");
+    assert_eq!(list_unverified_nodes(&cluster, query_time).await, [""; 0]);
+    assert_eq!(list_unverified_nodes(&cluster, downtime).await, ["node-1"]);
+}
+
+#[tokio::test]
+async fn node_that_requires_two_copies_refuses_in_isolation_and_leaves_no_period() {
+    let cluster = TestCluster::start_with(3, &format!("{FAULT_SETTING}\nhttp.min_audit_copies = 2")).await;
+    cluster.nodes.stop_node(0).await.unwrap();
+    let downtime = jiff::Timestamp::now();
+    cluster.run(START).await.assert_success();
+    assert_eq!(list_unverified_nodes(&cluster, downtime).await, [""; 0]);
+
+    for index in [1, 2] {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    cluster.run(&format!("query {SELECTION}")).await.assert_error(1, "min_audit_copies is 2");
 }
 
 /// Lets the first node serve a query while it reaches no peer and its address refuses theirs, and then kills it.
-async fn query_behind_rejecting_firewall(cluster: &TestCluster) {
+/// Returns a time between the query and the kill.
+async fn query_behind_rejecting_firewall(cluster: &TestCluster) -> jiff::Timestamp {
     cluster.nodes.stop_node(0).await.unwrap();
     let (path, address) = (cluster.nodes.get_node_config_path(0), cluster.nodes.get_node_config(0).listen_address);
     let config = std::fs::read_to_string(&path).unwrap();
@@ -332,9 +350,11 @@ async fn query_behind_rejecting_firewall(cluster: &TestCluster) {
     let (client, request) =
         (cluster.nodes.client().with_single_endpoint(0), serde_json::json!({"selection": selection}));
     wait_until("the node answers", async || client.post_json::<Value>("/v1/query", &request).await.ok()).await;
+    let query_time = jiff::Timestamp::now();
     cluster.nodes.kill_node(0).await.unwrap();
     std::fs::write(&path, config).unwrap();
     set_faults(cluster, 0, Default::default());
+    query_time
 }
 
 #[tokio::test]
@@ -381,47 +401,20 @@ async fn names_the_period_of_an_isolated_node_that_is_declared_lost_until_it_ret
 }
 
 #[tokio::test]
-async fn names_no_period_for_a_node_that_was_stopped_until_it_was_declared_lost() {
+async fn reports_no_loss_for_a_node_that_shut_down_and_was_declared_lost() {
     let cluster = TestCluster::start().await;
     record_chain(&cluster).await;
-    cluster.nodes.kill_node(0).await.unwrap();
+    cluster.nodes.stop_node(0).await.unwrap();
     cluster.run("node declare-lost node-1").await.assert_success();
     cluster.run("audit").await.assert_success();
 }
 
-/// The peers observe exactly what they do in the previous test.
+/// The peers observe exactly what they would after a crash.
 #[tokio::test]
-#[should_panic(expected = "the query is omitted silently")]
-async fn known_issue_lost_node_behind_a_rejecting_firewall_hides_its_audit_entries() {
-    // On a loaded machine, a delayed probe can name the period by chance.
-    for _ in 0..5 {
-        let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
-        record_chain(&cluster).await;
-        query_behind_rejecting_firewall(&cluster).await;
-        cluster.run("node declare-lost node-1").await.assert_success();
-        let output = cluster.run("audit --action query").await;
-        assert!(output.status == 3 || output.stdout.contains("query"), "the query is omitted silently");
-    }
-}
-
-#[tokio::test]
-async fn names_no_period_for_a_stopped_node_whose_observers_restart_in_turn() {
-    let cluster = TestCluster::start_with(5, "").await;
-    cluster.run("node safe-to-stop node-5 --wait 2m").await.assert_success();
-    wait_until_committed(&cluster).await;
-    cluster.nodes.kill_node(4).await.unwrap();
-    for index in 0..4 {
-        cluster.nodes.stop_node(index).await.unwrap();
-        cluster.nodes.start_node(index).await.unwrap();
-        cluster.nodes.wait_until_node_ready(index).await.unwrap();
-        // The node lists its entries once it has exchanged observations with its peers.
-        let client = cluster.nodes.client().with_single_endpoint(index);
-        wait_until("the node has checked its disk", async || {
-            let list = client.get_json::<Value>("/v1/audit").await.ok()?;
-            (list["unreachable_nodes"] == serde_json::json!(["node-5"])).then_some(())
-        })
-        .await;
-    }
-    cluster.run("node declare-lost node-5").await.assert_success();
-    cluster.run("audit").await.assert_success();
+async fn names_the_period_of_a_node_behind_a_rejecting_firewall_that_is_declared_lost() {
+    let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
+    record_chain(&cluster).await;
+    let query_time = query_behind_rejecting_firewall(&cluster).await;
+    cluster.run("node declare-lost node-1").await.assert_success();
+    assert_eq!(list_unverified_nodes(&cluster, query_time).await, ["node-1"]);
 }

@@ -115,6 +115,8 @@ pub enum Command {
     /// Registers a robot without keys or chains, which answers name in place of one that a restore could not recover.
     /// It has no effect if a robot is called `name`.
     AddPlaceholderRobot { name: String, site_history: Vec<SiteInterval>, retired_at: Option<i64> },
+    /// Records that committed heads cover each audit entry that `node` wrote in `period`. Idempotent.
+    AttestAudit { node: NodeId, period: AttestedPeriod },
 }
 
 impl Command {

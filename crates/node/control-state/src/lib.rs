@@ -7,6 +7,7 @@
 //! All times are nanoseconds since the Unix epoch, and are supplied by the command's proposer.
 
 mod access;
+mod audit_periods;
 mod changes;
 mod command;
 mod earlier_versions;
@@ -33,6 +34,7 @@ mod superseded;
 mod transparency;
 
 pub use access::*;
+pub use audit_periods::{AttestedPeriod, AuditPeriods};
 pub use command::{Command, Outcome};
 pub use earlier_versions::{TruncatedState, Version1State, Version2State};
 pub use error::CommandError;

@@ -83,6 +83,9 @@ pub struct ControlState {
     /// The registered locations of each fixed machine, oldest first.
     #[serde(default, deserialize_with = "crate::index::deserialize_map")]
     pub(crate) fixed_locations: imbl::OrdMap<cbb_format::RobotId, Vec<crate::FixedLocation>>,
+    /// The periods in which each node's audit entries are known to be complete.
+    #[serde(default)]
+    pub audit_periods: AuditPeriods,
 }
 
 impl ControlState {
@@ -108,6 +111,7 @@ impl ControlState {
             retention_grace: Default::default(),
             state_archive: Default::default(),
             fixed_locations: Default::default(),
+            audit_periods: Default::default(),
         };
         state.start_log_origin();
         state
@@ -221,6 +225,10 @@ impl ControlState {
             Command::Hold(command) => self.holds.apply(command),
             Command::Transparency(command) => self.transparency.apply(command, self.version),
             Command::Retention(command) => self.retention.apply(command, &self.holds, &mut self.retention_grace),
+            Command::AttestAudit { node, period } => {
+                self.audit_periods.insert(node, period);
+                Ok(())
+            }
             Command::AdoptArchive { id } => {
                 self.archive_id.get_or_insert(id);
                 Ok(())

@@ -99,7 +99,6 @@ async fn change_membership(
         return replace_authority(&state).await.map(Json);
     }
     let node = find_node(&registry, &change.node)?;
-    let isolation_limit = std::time::Duration::from_secs(state.node.config.http.limits.isolation_s.get().into());
     let (action, status) = match change.action {
         MembershipAction::Drain => ("node.drain", NodeStatus::Draining),
         MembershipAction::Activate => ("node.activate", NodeStatus::Active),
@@ -107,13 +106,12 @@ async fn change_membership(
             check_removable(&state, &registry, node).await?;
             // The registry refuses to remove a replica.
             if registry.shards.iter_node(node.id).next().is_none() {
-                state.node.audit.record_departure(node.id, isolation_limit).await.map_err(HttpError::unavailable)?;
+                state.node.audit.prepare_removal(node.id).await;
             }
             ("node.remove", NodeStatus::Removed)
         }
         MembershipAction::DeclareLost => {
             state.node.control.check_stopped(node.id).await?;
-            state.node.audit.record_departure(node.id, isolation_limit).await.map_err(HttpError::unavailable)?;
             state.record_audit(&principal, "node.declare_lost", None, &change).await?;
             state.node.control.declare_lost(node.id, principal.name).await?;
             return Ok(Json(()));

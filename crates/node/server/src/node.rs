@@ -14,7 +14,7 @@ use cbb_storage::{DiskHealth, Store};
 use cbb_transparency::Transparency;
 
 use crate::attestation_client::AttestationClient;
-use crate::audit::{AuditDirectory, AuditLog, DiskGeneration, SingleCopyFile, mark_new_disk};
+use crate::audit::{AuditLog, AuditOptions, SingleCopyFile};
 use crate::certificates::CertificateError;
 use crate::config::{NodeConfig, NodeConfigError};
 use crate::history::History;
@@ -85,12 +85,11 @@ impl Node {
         let clock = Arc::new(NodeClock::new(platform.clock.clone()));
         platform.clock = clock.clone();
         let (id, key) = (identity.membership.node_id, identity.get_signing_key());
-        let (opened_at, audit_path) = (tokio::time::Instant::now(), config.data_directory.join("audit"));
         let mesh = Mesh::start(platform.clone(), id, key.clone(), &config.listen_address.to_string()).await;
         let mesh =
             mesh.map_err(|error| NodeConfigError::for_listener("listen_address", config.listen_address, error))?;
         identity.install_keys(&mesh);
-        let new_disk_marker = mark_new_disk(&platform, config.get_control_directory(), &audit_path).await;
+        let bound_at = tokio::time::Instant::now();
         let seeds = identity.membership.seeds.clone();
         let control_options = ControlOptions::new(id, config.get_control_directory(), seeds);
         let control = Control::start(platform.clone(), mesh.clone(), control_options).await?;
@@ -102,7 +101,6 @@ impl Node {
             return Err(NodeConfigError::for_key("data_directory", message).into());
         }
 
-        let generation = DiskGeneration::open(platform.clone(), audit_path.clone()).await;
         let single_copy_path = config.identity_file.with_added_extension("audit");
         let single_copy_file =
             SingleCopyFile::open(platform.clone(), single_copy_path, identity.membership.fleet).await;
@@ -154,11 +152,22 @@ impl Node {
 
         let identity = Arc::new(IdentityFile::new(platform.clone(), config.identity_file.clone(), identity));
         let tasks = TaskGroup::default();
+        let (audit_clock, audit_control) = (clock.clone(), control.clone());
+        let audit_options = AuditOptions {
+            directory: data_directory.join("audit"),
+            single_copy_file,
+            started_at: bound_at,
+            requires_two_copies: config.http.min_audit_copies == 2,
+            isolation_limit: std::time::Duration::from_secs(config.http.limits.isolation_s.get().into()),
+            is_clock_confirmed: Box::new(move || {
+                audit_clock.get_lower_bound().is_some() || audit_control.get_status().has_sole_voter
+            }),
+        };
         let audit = AuditLog::start(
             platform.clone(),
             mesh.clone(),
             control.clone(),
-            AuditDirectory { path: audit_path, new_disk_marker, generation, single_copy_file, opened_at },
+            audit_options,
             history.state_archiver.objects.clone(),
             key.clone(),
             &tasks,
@@ -228,6 +237,7 @@ impl Node {
     /// Stops every component, those that accept work first.
     pub async fn shut_down(&self) {
         self.tasks.stop();
+        self.audit.shut_down().await;
         self.transparency.shutdown();
         self.history.archive.shutdown();
         self.replica.shutdown();

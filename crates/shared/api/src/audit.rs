@@ -60,6 +60,18 @@ pub struct AuditEntryInfo {
     pub committed: bool,
 }
 
+/// A period for which no process of a node has attested its entries, for example around a crash or a restart.
+/// An entry that only this node had can be missing.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UnverifiedPeriodInfo {
+    /// The node's name.
+    pub node: String,
+    /// The start of the period.
+    pub from: String,
+    /// The end of the period.
+    pub to: String,
+}
+
 /// Verified entries of the audit log.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AuditList {
@@ -69,6 +81,9 @@ pub struct AuditList {
     pub truncated: bool,
     /// Why entries may be missing: each names a chain without an intact copy, or unreachable nodes.
     pub problems: Vec<String>,
+    /// The periods that overlap the filter's times and are not attested, by node and then by time.
+    #[serde(default)]
+    pub unverified: Vec<UnverifiedPeriodInfo>,
     /// The node that answered.
     pub node: String,
     /// The nodes that it did not reach. Each can have written entries of which it has the only copy.
@@ -95,6 +110,8 @@ impl AuditList {
         }
         if local_list.problems.iter().all(|it| self.problems.contains(it)) && local_list.unreachable_nodes.is_empty() {
             self.set_unreachable_nodes(others);
+            self.unverified.retain(|period| period.node != local_list.node);
+            self.unverified.extend(local_list.unverified);
         }
         self.entries.extend(local_list.entries);
         self.entries.sort_by_cached_key(|it| (it.time.parse::<jiff::Timestamp>().ok(), it.chain.clone(), it.sequence));

@@ -52,17 +52,6 @@ impl Rpc for ReadChain {
     type Response = Bytes;
 }
 
-/// Asks for the heads of a node's copies that the control state does not have yet.
-#[derive(Serialize, Deserialize)]
-pub(super) struct ListUncommittedHeads;
-
-impl Rpc for ListUncommittedHeads {
-    const METHOD: &'static str = "audit.list_uncommitted";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
-    /// `None` if the node has not read its files yet.
-    type Response = Option<Vec<AuditHead>>;
-}
-
 /// Returns all members, ordered so that the first [`COPY_COUNT`] keep `chain`:
 /// its writer, then nodes of other failure domains by rendezvous hashing. Among those, nodes with the
 /// writer's labels come first, which keeps the copies reachable in a warehouse that is cut off. Draining nodes come last.
@@ -82,6 +71,10 @@ pub(super) fn rank_holders(state: &ControlState, chain: Hash, writer: NodeId) ->
 /// Returns the nodes that keep the chain of `head`.
 pub(super) fn list_holders(state: &ControlState, head: &AuditHead) -> Vec<NodeId> {
     rank_holders(state, head.chain, head.node).into_iter().take(COPY_COUNT).collect()
+}
+
+pub(super) fn get_node_name(state: &ControlState, node: NodeId) -> String {
+    state.nodes.get(node).map_or_else(|| node.to_string(), |node| node.name.clone())
 }
 
 pub(super) fn is_head_committed(state: &ControlState, head: &AuditHead) -> bool {
@@ -129,8 +122,6 @@ pub(super) struct Copies {
     directory: PathBuf,
     /// The heads of durable copies, until the control state has caught up with them.
     uncommitted_heads: Mutex<BTreeMap<Hash, AuditHead>>,
-    /// The heads of this node's chains up to which it may have the only copy, until they are committed.
-    single_copy_heads: Mutex<BTreeMap<Hash, AuditHead>>,
     pub(super) single_copy_file: SingleCopyFile,
     /// Whether `uncommitted_heads` includes the files that earlier processes left.
     pub(super) are_heads_loaded: watch::Sender<bool>,
@@ -158,7 +149,6 @@ impl Copies {
             archive,
             directory,
             uncommitted_heads: Mutex::default(),
-            single_copy_heads: Mutex::default(),
             single_copy_file,
             are_heads_loaded: watch::Sender::new(false),
             replacement_lock: Default::default(),
@@ -175,11 +165,6 @@ impl Copies {
         copies.mesh.register(move |_, ReadChain(chain)| {
             let copies = handler_copies.clone();
             async move { copies.read_local_copy(chain).await }
-        });
-        let handler_copies = copies.clone();
-        copies.mesh.register(move |_, ListUncommittedHeads| {
-            let copies = handler_copies.clone();
-            async move { copies.list_loaded_heads().await }
         });
         copies
     }
@@ -262,26 +247,7 @@ impl Copies {
     }
 
     pub(super) fn list_uncommitted_heads(&self) -> Vec<AuditHead> {
-        self.remove_committed_heads(&self.uncommitted_heads)
-    }
-
-    pub(super) fn is_head_stored_or_committed(&self, head: &AuditHead) -> bool {
-        let stored_count = self.uncommitted_heads.lock().get(&head.chain).map(|stored| stored.entry_count);
-        stored_count >= Some(head.entry_count) || is_head_committed(&self.control.get_state(), head)
-    }
-
-    pub(super) fn note_single_copy(&self, head: AuditHead) {
-        self.single_copy_heads.lock().insert(head.chain, head);
-    }
-
-    /// Returns `None` until the node has read the files that earlier processes left.
-    pub(super) fn list_single_copy_heads(&self) -> Option<Vec<AuditHead>> {
-        self.are_heads_loaded.borrow().then(|| self.remove_committed_heads(&self.single_copy_heads))
-    }
-
-    /// Returns the remaining heads.
-    fn remove_committed_heads(&self, heads: &Mutex<BTreeMap<Hash, AuditHead>>) -> Vec<AuditHead> {
-        let (state, mut heads) = (self.control.get_state(), heads.lock());
+        let (state, mut heads) = (self.control.get_state(), self.uncommitted_heads.lock());
         heads.retain(|_, head| !is_head_committed(&state, head));
         heads.values().cloned().collect()
     }

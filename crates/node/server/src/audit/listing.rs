@@ -5,26 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use cbb_api::audit::{AuditEntryInfo, AuditList};
+use cbb_api::audit::{AuditEntryInfo, AuditList, UnverifiedPeriodInfo};
 use cbb_api::window::format_time;
 use cbb_consensus::ControlError;
-use cbb_control_state::{AuditHead, ControlState, NodeStatus, StateArchive};
+use cbb_control_state::{AuditHead, ControlState, StateArchive};
 use cbb_format::{FindingKind, Hash, NodeId};
 use cbb_platform::WorkClass;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
+use super::attestation::{Attester, GetStatement, Statement};
 use super::chain::{Act, Entry};
-use super::copies::{CALL_TIMEOUT, Copies, ListUncommittedHeads};
-use super::gaps::{GAP_ACTION, Gap};
+use super::copies::{CALL_TIMEOUT, Copies, get_node_name};
+use super::gaps::{GAP_ACTION, describe_gaps, parse_gap, read_departure_gaps};
+use super::unverified::{Presence, list_unverified_periods};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// An entry of this age is in a committed head, also if that took an election.
 const COMMIT_DELAY_NS: i64 = ELECTION_TIMEOUT.as_nanos() as i64;
-
-/// The longest time from the record of a departure to the change of the node's status.
-const DEPARTURE_DELAY_NS: i64 = 60 * cbb_format::NANOSECONDS_PER_SECOND;
 
 /// Selects entries of the audit log.
 #[derive(Clone, Debug)]
@@ -55,10 +54,6 @@ impl AuditQuery {
     }
 }
 
-pub(super) fn get_node_name(state: &ControlState, node: NodeId) -> String {
-    state.nodes.get(node).map_or_else(|| node.to_string(), |node| node.name.clone())
-}
-
 fn describe_entry(state: &ControlState, chain: Hash, entry: Entry, hash: Hash) -> AuditEntryInfo {
     let Act { user, role, action, site, details } = entry.act;
     AuditEntryInfo {
@@ -87,16 +82,28 @@ async fn confirm_version(copies: &Copies, timeout: Duration) -> Result<u64, Cont
     }
 }
 
-/// Returns the uncommitted heads of all members, and the members that did not answer.
-async fn fetch_uncommitted_heads(copies: &Copies, problems: &mut Vec<String>) -> (Vec<AuditHead>, Vec<NodeId>) {
+/// Returns the statement of each node that `query` concerns, and the nodes that did not answer.
+async fn fetch_statements(
+    copies: &Copies,
+    attester: &Attester,
+    query: &AuditQuery,
+    problems: &mut Vec<String>,
+) -> (BTreeMap<NodeId, Statement>, Vec<NodeId>) {
+    if query.is_local {
+        let own_id = copies.control.get_node_id();
+        return match attester.get_statement().await {
+            Some(statement) => ([(own_id, statement)].into(), Vec::new()),
+            None => (BTreeMap::new(), vec![own_id]),
+        };
+    }
     let members = copies.control.get_state().nodes.clone();
     let calls = members
         .iter_members()
-        .map(async |node| (node.id, copies.mesh.call(node.id, &ListUncommittedHeads, CALL_TIMEOUT).await));
-    let (mut heads, mut unreachable_nodes) = (Vec::new(), Vec::new());
+        .map(async |node| (node.id, copies.mesh.call(node.id, &GetStatement, CALL_TIMEOUT).await));
+    let (mut statements, mut unreachable_nodes) = (BTreeMap::new(), Vec::new());
     for (node, response) in join_all(calls).await {
         match response {
-            Ok(Some(node_heads)) => heads.extend(node_heads),
+            Ok(Some(statement)) => drop(statements.insert(node, statement)),
             _ if copies.control.is_declared_lost(node) => {}
             _ => unreachable_nodes.push(node),
         }
@@ -106,27 +113,18 @@ async fn fetch_uncommitted_heads(copies: &Copies, problems: &mut Vec<String>) ->
     if let Err(error) = confirm_version(copies, election_timeout).await {
         problems.push(format!("the list of chains may be out of date: {error}"));
     }
-    (heads, unreachable_nodes)
+    (statements, unreachable_nodes)
 }
 
-/// Returns the longest known head of each chain that `query` needs, and the nodes that may have others.
-async fn gather_heads(
-    copies: &Copies,
-    query: &AuditQuery,
-    problems: &mut Vec<String>,
-) -> (Vec<AuditHead>, Vec<NodeId>) {
-    let own_id = copies.control.get_node_id();
-    let (uncommitted_heads, unreachable_nodes) = match query.is_local {
-        true => copies.list_loaded_heads().await.map_or((Vec::new(), vec![own_id]), |heads| (heads, Vec::new())),
-        false => fetch_uncommitted_heads(copies, problems).await,
-    };
-    let mut heads: BTreeMap<_, _> = copies.control.get_state().access.audit_heads.clone().into_iter().collect();
-    for head in uncommitted_heads {
+/// Returns the longest known head of each chain.
+fn list_longest_heads(state: &ControlState, statements: &BTreeMap<NodeId, Statement>) -> Vec<AuditHead> {
+    let mut heads: BTreeMap<_, _> = state.access.audit_heads.clone().into_iter().collect();
+    for head in statements.values().flat_map(|statement| &statement.uncommitted_heads) {
         if heads.get(&head.chain).is_none_or(|known| known.entry_count < head.entry_count) {
-            heads.insert(head.chain, head);
+            heads.insert(head.chain, head.clone());
         }
     }
-    (heads.into_values().filter(|head| !query.is_local || head.node == own_id).collect(), unreachable_nodes)
+    heads.into_values().collect()
 }
 
 /// Describes the parts of `times` for which the control state may have lost heads, so that no chain shows the loss.
@@ -151,40 +149,40 @@ fn list_lost_spans(state: &ControlState, times: &RangeInclusive<i64>) -> Vec<Str
     problems
 }
 
-/// Returns the gap that `entry` records, and its writer.
-fn parse_gap(entry: Entry) -> Option<(Gap, NodeId)> {
-    let details = (entry.act.action == GAP_ACTION).then_some(entry.act.details)?;
-    Some((serde_json::from_value(details).ok()?, entry.node))
-}
-
-/// Returns the gaps of the chains that were written when a node left, because those can end after their chains.
-async fn read_departure_gaps(copies: &Copies, heads: &[AuditHead]) -> BTreeSet<(Gap, NodeId)> {
-    let (state, mut gaps) = (copies.control.get_state(), BTreeSet::new());
-    let changes = state.nodes.iter().flat_map(|node| &node.status_history);
-    let is_pending = state.nodes.iter().any(|node| !node.status.is_gone() && copies.control.is_declared_lost(node.id));
-    let mut times = Vec::from_iter(changes.filter(|change| change.status.is_gone()).map(|change| change.time));
-    // A declaration that is not committed yet is recent, or the listing names the lack of a majority.
-    times.extend(is_pending.then(|| copies.platform.clock.get_wall_time()));
-    for head in heads {
-        if times.iter().any(|time| (head.min_time..=head.max_time.saturating_add(DEPARTURE_DELAY_NS)).contains(time)) {
-            let (verified, _) = copies.fetch_any_copy(head, WorkClass::Query).await;
-            gaps.extend(verified.entries.into_iter().filter_map(|(entry, _)| parse_gap(entry)));
+pub(super) async fn list_entries(
+    copies: &Copies,
+    attester: &Attester,
+    isolation_limit: Duration,
+    query: &AuditQuery,
+) -> AuditList {
+    let mut problems = Vec::new();
+    let (statements, unreachable_nodes) = fetch_statements(copies, attester, query, &mut problems).await;
+    let (state, now) = (copies.control.get_state(), copies.platform.clock.get_wall_time());
+    let is_listed = |node| !query.is_local || node == copies.control.get_node_id();
+    let mut unverified = Vec::new();
+    for node in state.nodes.iter().filter(|node| is_listed(node.id)) {
+        let presence = match statements.get(&node.id) {
+            Some(statement) => Presence::Running(statement.open_period),
+            None if unreachable_nodes.contains(&node.id) => Presence::Unreachable,
+            None => Presence::Departed { isolation_limit },
+        };
+        let periods = list_unverified_periods(&state, node, presence, now).into_iter();
+        for period in periods.filter(|period| period.from <= *query.times.end() && *query.times.start() <= period.to) {
+            let (from, to) = (format_time(period.from), format_time(period.to));
+            if period.is_unattested_departure {
+                let name = &node.name;
+                problems.push(format!(
+                    "{name} was unreachable and then left the cluster, so its entries from {from} to {to} may be missing"
+                ));
+            }
+            unverified.push(UnverifiedPeriodInfo { node: node.name.clone(), from, to });
         }
     }
-    gaps
-}
-
-pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditList {
-    let mut problems = Vec::new();
-    // A node that returns during the listing may not have been asked.
-    let initial_nodes = copies.control.get_state().nodes.clone();
-    let mut departed_nodes = Vec::from_iter(initial_nodes.iter().map(|node| node.id));
-    departed_nodes.retain(|node| copies.control.is_declared_lost(*node));
-    let (mut heads, unreachable_nodes) = gather_heads(copies, query, &mut problems).await;
-    let mut gaps = read_departure_gaps(copies, &heads).await;
+    let mut heads = list_longest_heads(&state, &statements);
+    heads.retain(|head| is_listed(head.node));
+    let mut gaps = read_departure_gaps(copies, &state, &heads).await;
     heads.retain(|head| head.min_time <= *query.times.end() && *query.times.start() <= head.max_time);
     heads.sort_by_key(|head| Reverse(head.max_time));
-    let state = copies.control.get_state();
     problems.extend(list_lost_spans(&state, &query.times));
     let mut newest = BTreeMap::new();
     let mut truncated = false;
@@ -220,24 +218,9 @@ pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditLi
             truncated = true;
         }
     }
-    gaps.retain(|(gap, _)| {
-        gap.from <= *query.times.end() && *query.times.start() <= gap.to.saturating_add(gap.extension_ns)
-    });
-    // A node that has returned has its entries, or records a gap itself.
-    let is_gone_since = |node, time| {
-        let mut changes = initial_nodes.get(node).into_iter().flat_map(|node| &node.status_history);
-        (departed_nodes.contains(&node) || copies.control.is_declared_lost(node))
-            && !changes.any(|it| it.status == NodeStatus::Active && it.time > time)
-    };
-    gaps.retain(|(gap, _)| gap.departed_node.is_none_or(|node| is_gone_since(node, gap.to)));
-    problems.extend(gaps.into_iter().map(|(Gap { from, to, departed_node, extension_ns }, writer)| {
-        let to = to.saturating_add(extension_ns);
-        let (node, cause) = departed_node.map_or((writer, "lost its disk"), |node| (node, "left the cluster"));
-        let (name, from, to) = (get_node_name(&state, node), format_time(from), format_time(to));
-        format!("{name} was unreachable and then {cause}, so its entries from {from} to {to} may be missing")
-    }));
+    problems.extend(describe_gaps(&state, gaps, &query.times));
     let (entries, node) = (newest.into_values().collect(), get_node_name(&state, copies.control.get_node_id()));
-    let mut list = AuditList { entries, truncated, problems, node, unreachable_nodes: Vec::new() };
+    let mut list = AuditList { entries, truncated, problems, unverified, node, unreachable_nodes: Vec::new() };
     list.set_unreachable_nodes(unreachable_nodes.into_iter().map(|node| get_node_name(&state, node)).collect());
     list
 }

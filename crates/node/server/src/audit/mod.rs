@@ -3,21 +3,24 @@
 //! Each node appends to its own signed hash chain, so recording an act needs no
 //! Raft majority. A process never extends a chain of an earlier process, so a
 //! node with an old disk cannot fork one. Three nodes keep each chain, and its
-//! head is committed to the control state, which makes truncation evident.
+//! head is committed to the control state, which makes truncation evident. Each
+//! process attests the period of which it has committed every entry.
 
 mod archived;
+mod attestation;
 mod chain;
 mod copies;
 mod gaps;
-mod generation;
 mod handover;
 mod listing;
 mod repair;
 mod single_copies;
+mod unverified;
 mod writer;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cbb_archive::{ArchiveError, EncryptedObjects};
 use cbb_consensus::Control;
@@ -25,63 +28,41 @@ use cbb_control_state::ControlState;
 use cbb_format::{NodeId, SigningKey};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 pub(crate) use archived::ArchivedLengths;
+use attestation::Attester;
 pub use chain::Act;
 use copies::Copies;
-pub(crate) use gaps::mark_new_disk;
-pub(crate) use generation::DiskGeneration;
 use handover::Handover;
 pub(crate) use handover::count_sole_copies;
 pub use listing::AuditQuery;
 pub(crate) use single_copies::SingleCopyFile;
+pub use writer::AuditError;
+use writer::{MAX_QUEUED_ACTS, QueuedAct, queue_act};
 
-/// Acts that may wait for the disk; further ones are refused.
-const MAX_QUEUED_ACTS: usize = 1024;
 /// Longer details are replaced by their start and their digest.
 const MAX_DETAILS_BYTES: usize = 256 << 10;
 
-/// An act could not be recorded, and must not be performed.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum AuditError {
-    /// The queue is full, or the node is stopping.
-    #[error("the audit log is overloaded or stopped; the limit is {MAX_QUEUED_ACTS} queued entries")]
-    Overloaded,
-    /// Neither this node nor a peer could store the entry.
-    #[error("cannot write the audit log: {0}")]
-    Storage(String),
-}
-
-struct QueuedAct {
-    act: Act,
-    /// The time of the entry, unless it is the present.
-    time: Option<i64>,
-    reply: oneshot::Sender<Result<(), AuditError>>,
-}
-
-async fn queue_act(queue: &mpsc::Sender<QueuedAct>, act: Act, time: Option<i64>) -> Result<(), AuditError> {
-    let (reply, result) = oneshot::channel();
-    queue.try_send(QueuedAct { act, time, reply }).map_err(|_| AuditError::Overloaded)?;
-    result.await.map_err(|_| AuditError::Overloaded)?
-}
-
-/// Where a node keeps its chains.
-pub(crate) struct AuditDirectory {
-    pub(crate) path: PathBuf,
-    /// The result of [`mark_new_disk`].
-    pub(crate) new_disk_marker: Option<PathBuf>,
-    pub(crate) generation: Arc<DiskGeneration>,
+/// The files and settings of a node's audit log.
+pub(crate) struct AuditOptions {
+    pub(crate) directory: PathBuf,
     pub(crate) single_copy_file: SingleCopyFile,
-    /// When the node's process started.
-    pub(crate) opened_at: tokio::time::Instant,
+    /// When the node's process locked its data directory and address, so that no other process of the node ran.
+    pub(crate) started_at: tokio::time::Instant,
+    pub(crate) requires_two_copies: bool,
+    /// For how long a node that is cut off serves requests.
+    pub(crate) isolation_limit: Duration,
+    pub(crate) is_clock_confirmed: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// A node's part of the audit log.
 pub struct AuditLog {
     queue: mpsc::Sender<QueuedAct>,
     copies: Arc<Copies>,
+    attester: Arc<Attester>,
     handover: Arc<Handover>,
+    isolation_limit: Duration,
 }
 
 impl AuditLog {
@@ -90,35 +71,38 @@ impl AuditLog {
         platform: Platform,
         mesh: Mesh,
         control: Control,
-        directory: AuditDirectory,
+        options: AuditOptions,
         archive: Option<Arc<EncryptedObjects>>,
         key: SigningKey,
         tasks: &TaskGroup,
     ) -> Self {
-        let AuditDirectory { path, new_disk_marker, generation, single_copy_file, opened_at } = directory;
-        let start_check = gaps::StartCheck {
-            new_disk_marker,
-            generation: generation.get_value(),
-            spans: single_copy_file.list_spans(),
-            opened_at,
-        };
-        let copies = Copies::start(platform, mesh, control, path, single_copy_file, archive);
-        tasks.spawn(gaps::observe_peers(copies.clone(), generation.clone()));
+        let AuditOptions {
+            directory,
+            single_copy_file,
+            started_at,
+            requires_two_copies,
+            isolation_limit,
+            is_clock_confirmed,
+        } = options;
+        let earlier_spans = single_copy_file.list_spans();
+        let copies = Copies::start(platform, mesh, control, directory, single_copy_file, archive);
+        let attester = Attester::start(copies.clone(), started_at, requires_two_copies, is_clock_confirmed);
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_ACTS);
-        tasks.spawn(writer::write_acts(copies.clone(), key, receiver));
+        tasks.spawn(writer::write_acts(copies.clone(), attester.clone(), key, receiver));
         let (task_copies, task_queue) = (copies.clone(), queue.clone());
         tasks.spawn(async move {
-            start_check.record_gaps(&task_copies, &task_queue).await;
-            futures::future::join(generation.increment_periodically(), repair::commit_heads(task_copies)).await;
+            gaps::record_lost_spans(&task_copies, &task_queue, earlier_spans).await;
+            repair::commit_heads(task_copies).await;
         });
+        tasks.spawn(attester.clone().attest_periodically());
         tasks.spawn(repair::restore_copies(copies.clone()));
         tasks.spawn(repair::verify_periodically(copies.clone()));
         let handover = Handover::new(copies.clone());
         tasks.spawn(handover.clone().check_periodically());
-        Self { queue, copies, handover }
+        Self { queue, copies, attester, handover, isolation_limit }
     }
 
-    /// Returns once `act` is durable on two nodes or, if no second one answers, on one.
+    /// Returns once `act` is durable on two nodes or, if no second one answers and the options allow it, on one.
     pub async fn record_act(&self, mut act: Act) -> Result<(), AuditError> {
         let details = act.details.to_string();
         if details.len() > MAX_DETAILS_BYTES {
@@ -129,10 +113,14 @@ impl AuditLog {
         queue_act(&self.queue, act, None).await
     }
 
-    /// Records the period in which `node` may have the only copy of entries. This must precede its removal or the
-    /// declaration of its loss, after which no listing names it. A node that is cut off serves for `isolation_limit`.
-    pub async fn record_departure(&self, node: NodeId, isolation_limit: std::time::Duration) -> Result<(), AuditError> {
-        gaps::record_departure(&self.copies, &self.queue, node, isolation_limit).await
+    /// Lets `node` attest its entries up to now. This must precede its removal, after which it commits nothing.
+    pub async fn prepare_removal(&self, node: NodeId) {
+        self.attester.request_last_period(node).await;
+    }
+
+    /// Attests the entries up to now. The tasks must have stopped, so that no further act is recorded.
+    pub(crate) async fn shut_down(&self) {
+        self.attester.attest_shutdown().await;
     }
 
     /// Archives the entries that `state` has committed beyond `lengths`, and updates `lengths`.
@@ -155,7 +143,7 @@ impl AuditLog {
 
     /// Verifies and repairs this node's copies.
     pub(crate) async fn scrub_local_copies(&self) -> Vec<cbb_api::history::DamageInfo> {
-        repair::verify_copies(&self.copies, std::time::Duration::ZERO).await
+        repair::verify_copies(&self.copies, Duration::ZERO).await
     }
 
     /// Returns how many chains this node has yet to fetch, or `None` until it has checked them after its start.
@@ -170,6 +158,6 @@ impl AuditLog {
 
     /// Gathers, verifies and returns the entries that `query` selects.
     pub async fn list_entries(&self, query: &AuditQuery) -> cbb_api::audit::AuditList {
-        listing::list_entries(&self.copies, query).await
+        listing::list_entries(&self.copies, &self.attester, self.isolation_limit, query).await
     }
 }

@@ -34,9 +34,6 @@ async fn load_heads(copies: &Copies, chains: impl IntoIterator<Item = Hash>) -> 
             let bytes = copies.read_local_copy(chain).await;
             let head = copies.verify_copy(chain, bytes, WorkClass::Reserved).await.head;
             unverified_chains.extend((head.byte_count < local_length).then_some(chain));
-            if head.node == copies.control.get_node_id() {
-                copies.note_single_copy(head.clone());
-            }
             copies.note_durable_head(head);
         }
     }
@@ -73,7 +70,7 @@ pub(super) async fn commit_heads(copies: Arc<Copies>) {
 
 /// Returns whether two holders, or the only one, have synced the chain up to `head`, after sending
 /// them what they lack. If a committed entry were lost, that would look like tampering for ever.
-async fn replicate_head(copies: &Copies, head: &AuditHead) -> bool {
+pub(super) async fn replicate_head(copies: &Copies, head: &AuditHead) -> bool {
     let append = async |node, offset, bytes| {
         copies.mesh.call(node, &AppendToChain { head: head.clone(), offset, bytes }, CALL_TIMEOUT).await.ok()?.ok()
     };

@@ -10,14 +10,16 @@ use cbb_control_state::AuditHead;
 use cbb_format::{Hash, NodeId, SigningKey};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::chain::{append_entry, build_empty_head};
+use super::attestation::Attester;
+use super::chain::{Act, append_entry, build_empty_head};
 use super::copies::{AppendToChain, CALL_TIMEOUT, COPY_COUNT, Copies, rank_holders};
 use super::single_copies::SingleCopySpan;
-use super::{AuditError, QueuedAct};
 
+/// Acts that may wait for the disk; further ones are refused.
+pub(super) const MAX_QUEUED_ACTS: usize = 1024;
 /// A new chain starts beyond this size, which bounds what a listing or a repair reads at once.
 const MAX_CHAIN_BYTES: usize = 1 << 20;
 const MAX_BATCH_SIZE: usize = 16;
@@ -25,6 +27,33 @@ const MAX_BATCH_SIZE: usize = 16;
 const ISOLATED_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long an act waits for its first copy.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// An act could not be recorded, and must not be performed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum AuditError {
+    /// The queue is full, or the node is stopping.
+    #[error("the audit log is overloaded or stopped; the limit is {MAX_QUEUED_ACTS} queued entries")]
+    Overloaded,
+    /// Neither this node nor a peer could store the entry.
+    #[error("cannot write the audit log: {0}")]
+    Storage(String),
+    /// No second node stored the entry, and the node requires that.
+    #[error("no second node has stored the audit entry, and http.min_audit_copies is 2")]
+    NoSecondCopy,
+}
+
+pub(super) struct QueuedAct {
+    act: Act,
+    /// The time of the entry, unless it is the present.
+    time: Option<i64>,
+    reply: oneshot::Sender<Result<(), AuditError>>,
+}
+
+pub(super) async fn queue_act(queue: &mpsc::Sender<QueuedAct>, act: Act, time: Option<i64>) -> Result<(), AuditError> {
+    let (reply, result) = oneshot::channel();
+    queue.try_send(QueuedAct { act, time, reply }).map_err(|_| AuditError::Overloaded)?;
+    result.await.map_err(|_| AuditError::Overloaded)?
+}
 
 struct ChainContents {
     head: AuditHead,
@@ -83,10 +112,15 @@ impl OpenChain {
         result
     }
 
-    /// Writes the chain to its holders, and waits for two copies. One suffices if no second can be made, and
-    /// it need not be the local one, so a full, failed or hung disk on this node stops no investigation.
-    /// `from` is the earliest time of the new entries.
-    async fn store_copies(self: &Arc<Self>, copies: &Arc<Copies>, from: i64) -> Result<(), AuditError> {
+    /// Writes the chain to its holders, and waits for two copies. Unless `requires_two_copies`, one suffices if no
+    /// second can be made. It need not be the local one, so a faulty disk on this node stops no investigation.
+    /// `from` is the earliest time of the new entries. Returns the stored head.
+    async fn store_copies(
+        self: &Arc<Self>,
+        copies: &Arc<Copies>,
+        from: i64,
+        requires_two_copies: bool,
+    ) -> Result<AuditHead, AuditError> {
         let (head, control) = (self.contents.lock().head.clone(), &copies.control);
         let mut holders = rank_holders(&control.get_state(), head.chain, head.node);
         holders.retain(|node| *node != head.node);
@@ -106,30 +140,38 @@ impl OpenChain {
         }
         let second_copy = writes.any(async |result| result.is_ok());
         if timeout(if has_live_peer { CALL_TIMEOUT } else { ISOLATED_TIMEOUT }, second_copy).await != Ok(true) {
-            copies.note_single_copy(head.clone());
-            copies.single_copy_file.add_span(SingleCopySpan { from, head }).await;
+            if requires_two_copies {
+                return Err(AuditError::NoSecondCopy);
+            }
+            copies.single_copy_file.add_span(SingleCopySpan { from, head: head.clone() }).await;
         }
-        Ok(())
+        Ok(head)
     }
 }
 
-pub(super) async fn write_acts(copies: Arc<Copies>, key: SigningKey, mut queue: mpsc::Receiver<QueuedAct>) {
+pub(super) async fn write_acts(
+    copies: Arc<Copies>,
+    attester: Arc<Attester>,
+    key: SigningKey,
+    mut queue: mpsc::Receiver<QueuedAct>,
+) {
     let mut chain = OpenChain::new(&copies);
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
         if chain.has_local_error.load(Ordering::Relaxed) || chain.contents.lock().bytes.len() > MAX_CHAIN_BYTES {
             chain = OpenChain::new(&copies);
         }
-        let (now, mut replies) = (copies.platform.clock.get_wall_time(), Vec::new());
+        let (now, mut replies) = (attester.start_batch(), Vec::new());
         let from = batch.iter().filter_map(|act| act.time).fold(now, i64::min);
         for QueuedAct { act, time, reply } in batch.drain(..) {
             let ChainContents { head, bytes } = &mut *chain.contents.lock();
             append_entry(bytes, head, &key, time.unwrap_or(now), act);
             replies.push(reply);
         }
-        let result = chain.store_copies(&copies, from).await;
+        let result = chain.store_copies(&copies, from, attester.requires_two_copies).await;
+        attester.finish_batch(result.as_ref().ok().cloned());
         for reply in replies {
-            let _ = reply.send(result.clone());
+            let _ = reply.send(result.clone().map(drop));
         }
     }
 }

@@ -71,9 +71,16 @@ pub struct HttpConfig {
     /// Further DNS names or IP addresses for the node's certificate, such as a load balancer's.
     #[serde(default)]
     pub extra_hosts: Vec<String>,
+    /// On how many nodes an audit entry must be before its request is served: 1 or 2.
+    #[serde(default = "get_default_audit_copies")]
+    pub min_audit_copies: u8,
     /// Limits on clients.
     #[serde(default)]
     pub limits: HttpLimits,
+}
+
+fn get_default_audit_copies() -> u8 {
+    1
 }
 
 /// The `[http.limits]` table.
@@ -292,6 +299,10 @@ impl NodeConfig {
                 "identity_file",
                 "is inside `data_directory`; move it out, so that the node can rejoin after losing that disk",
             ));
+        }
+        if !(1..=2).contains(&self.http.min_audit_copies) {
+            let message = format!("is {}; expected 1 or 2", self.http.min_audit_copies);
+            return Err(NodeConfigError::for_key("http.min_audit_copies", message));
         }
         self.webhook.as_ref().map(WebhookConfig::parse_url).transpose()?;
         if let Some(oidc) = &self.oidc {
