@@ -6,9 +6,11 @@ use arrow_array::ffi_stream::FFI_ArrowArrayStream;
 use arrow_array::{RecordBatch, RecordBatchIterator};
 use bytes::Bytes;
 use cbb_api::query::{ExportRequest, SelectionRequest};
+use cbb_api::warnings::read_warnings;
 use cbb_api::{ApiError, Client, ClientConfig, ErrorCode};
 use cbb_evidence::{Answer, DecodeOptions, Threads, TrustRoot};
-use cbb_retrieval::{OutputFile, ProtectedFile, check_unknown_type, read_log_warning, read_unknown_type};
+use cbb_retrieval::{OutputFile, ProtectedFile, check_unknown_type};
+use cbb_warning::{Severity, Warning, WarningKind, is_complete};
 use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
@@ -21,6 +23,7 @@ use crate::{VerificationError, create_error, create_input_error};
 pub struct Evaluation {
     batches: Vec<RecordBatch>,
     summary_json: String,
+    warnings: Vec<Warning>,
 }
 
 impl Evaluation {
@@ -36,6 +39,7 @@ impl Evaluation {
         Ok(Self {
             batches: cbb_convert::build_event_batches(answer, &Threads).map_err(create_error)?,
             summary_json: serde_json::to_string(answer.get_summary()).map_err(create_error)?,
+            warnings: answer.get_summary().warnings.clone(),
         })
     }
 }
@@ -44,6 +48,10 @@ impl Evaluation {
 impl Evaluation {
     fn get_summary_json(&self) -> &str {
         &self.summary_json
+    }
+
+    fn is_complete(&self) -> bool {
+        is_complete(&self.warnings)
     }
 
     /// Implements the Arrow PyCapsule interface, which lets a producer ignore `requested_schema`.
@@ -62,7 +70,8 @@ impl Evaluation {
 /// Verifies `bundle` offline against the JSON of a trust root.
 #[pyfunction]
 pub fn verify_bundle(python: Python<'_>, bundle: &[u8], trust_root: &[u8]) -> PyResult<Evaluation> {
-    python.detach(|| Evaluation::from_bundle(Bytes::copy_from_slice(bundle), trust_root))
+    let evaluation = python.detach(|| Evaluation::from_bundle(Bytes::copy_from_slice(bundle), trust_root))?;
+    issue_warnings(python, &evaluation.warnings).map(|()| evaluation)
 }
 
 /// A client of one cluster.
@@ -79,10 +88,13 @@ fn convert_error(error: ApiError) -> PyErr {
     }
 }
 
-fn warn_of_unknown_types(python: Python<'_>, names: &[String]) -> PyResult<()> {
-    for name in names {
-        let message = format!("unknown type {name:?}: no stored event has it; check its spelling");
-        python.import("warnings")?.call_method1("warn", (message, python.get_type::<PyRuntimeWarning>()))?;
+/// Issues a `RuntimeWarning` for each of `warnings` that is more than a note.
+fn issue_warnings(python: Python<'_>, warnings: &[Warning]) -> PyResult<()> {
+    // The stack level skips the function of `cbb.investigation`, so that the warning names the caller's line.
+    const STACK_LEVEL: u8 = 2;
+    for warning in warnings.iter().filter(|warning| warning.severity != Severity::Note) {
+        let arguments = (&warning.message, python.get_type::<PyRuntimeWarning>(), STACK_LEVEL);
+        python.import("warnings")?.call_method1("warn", arguments)?;
     }
     Ok(())
 }
@@ -92,15 +104,15 @@ fn parse_selection(json: &str) -> PyResult<SelectionRequest> {
 }
 
 impl Connection {
-    /// Returns the response's unknown type, and why the written bundle does not verify.
-    fn write_bundle(&self, request: &ExportRequest, path: &Path) -> PyResult<(Option<String>, Option<String>)> {
+    /// Returns the warnings of the written bundle.
+    fn write_bundle(&self, request: &ExportRequest, path: &Path) -> PyResult<Vec<Warning>> {
         let describe_error = |error| format!("cannot write {}: {error}", path.display());
         ProtectedFile::check_overwrite(path, Some(ProtectedFile::Bundle)).map_err(create_input_error)?;
         let mut file = OutputFile::create(path).map_err(describe_error).map_err(create_input_error)?;
         let download = self.client.retry_if_interrupted(|| async {
             let mut response = cbb_retrieval::start_export(&self.client, request).await?;
-            let warnings = (read_unknown_type(&response), read_log_warning(&response));
-            let checked_warnings = check_unknown_type(&response, path).map(|()| warnings);
+            let warnings = read_warnings(&response);
+            let checked_warnings = check_unknown_type(&warnings, path).map(|()| warnings);
             Ok((checked_warnings, response.read_to_end().await?))
         });
         let (checked_warnings, bundle) = self.runtime.block_on(download).map_err(convert_error)?;
@@ -121,16 +133,17 @@ impl Connection {
 
     fn export_bundle(&self, python: Python<'_>, selection_json: &str, path: PathBuf) -> PyResult<()> {
         let request = ExportRequest::new(parse_selection(selection_json)?);
-        let (unknown_type, log_warning) = python.detach(|| self.write_bundle(&request, &path))?;
-        warn_of_unknown_types(python, unknown_type.as_slice())?;
-        log_warning.map_or(Ok(()), |warning| Err(VerificationError::new_err(warning)))
+        let mut warnings = python.detach(|| self.write_bundle(&request, &path))?;
+        let defect = warnings.extract_if(.., |warning| warning.kind == WarningKind::BundleUnverifiable).last();
+        issue_warnings(python, &warnings)?;
+        defect.map_or(Ok(()), |warning| Err(VerificationError::new_err(warning.message)))
     }
 
     fn run_query(&self, python: Python<'_>, selection_json: &str) -> PyResult<Evaluation> {
         let selection = parse_selection(selection_json)?;
         let answer = python.detach(|| self.runtime.block_on(cbb_retrieval::fetch_answer(&self.client, selection)));
         let answer = answer.map_err(convert_error)?;
-        warn_of_unknown_types(python, &answer.get_summary().unknown_types)?;
+        issue_warnings(python, &answer.get_summary().warnings)?;
         python.detach(move || Evaluation::new(&answer))
     }
 }

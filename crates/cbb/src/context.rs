@@ -3,6 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use cbb_api::{Client, ClientConfig, ConfigError};
+use cbb_warning::Warning;
+
+use crate::warnings::print_warnings;
 
 /// Gives a command its cluster, from `--config` or `CBB_CONFIG`.
 pub struct Context {
@@ -28,9 +31,7 @@ impl Context {
     /// Returns a client of the configured cluster.
     pub fn create_client(&self) -> Result<Client, ConfigError> {
         static WARNING: std::sync::Once = std::sync::Once::new();
-        let print_warning = || {
-            WARNING.call_once(|| eprintln!("warning: no leader confirms the registry, so the output can be outdated"))
-        };
+        let print_warning = || WARNING.call_once(|| print_warnings([&Warning::from_unconfirmed_registry()]));
         Ok(Client::new(&self.load_config()?)?.with_cached_response_handler(print_warning))
     }
 }

@@ -15,6 +15,7 @@ mod output_check;
 mod scenario;
 mod selection;
 mod storage_job;
+mod warnings;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

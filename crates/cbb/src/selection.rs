@@ -81,10 +81,3 @@ fn parse_circle(text: &str) -> Result<Circle, String> {
         _ => Err("expected three finite numbers X,Y,RADIUS with RADIUS >= 0".into()),
     }
 }
-
-/// Prints a warning for each of `types`, which no stored event has.
-pub fn warn_of_unknown_types(types: impl IntoIterator<Item = String>) {
-    for name in types {
-        eprintln!("warning: unknown type {name:?}: no stored event has it; check the spelling of --type");
-    }
-}

@@ -13,7 +13,7 @@ def check_files_carry_coverage(history: History) -> Iterator[Violation]:
         call, summary, row_count = export.call, export.summary, export.row_count
         if summary is None:
             yield Violation.from_call(call, "the file has no coverage")
-        elif call.status != (3 if summary.incomplete else 0):
+        elif call.status != (0 if summary.is_complete() else 3):
             yield Violation.from_call(call, f"status={call.status} contradicts {summary}")
         elif row_count != summary.event_count + summary.context_count:
             yield Violation.from_call(call, f"{row_count=} contradicts {summary}")

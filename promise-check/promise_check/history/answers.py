@@ -72,6 +72,11 @@ class Summary(Struct, frozen=True):
     incomplete: tuple[MissingSpan, ...]
     event_count: int
     context_count: int
+    registry_confirmed: bool = True
+    fork_absence_confirmed: bool = True
+
+    def is_complete(self) -> bool:
+        return not self.incomplete and self.registry_confirmed and self.fork_absence_confirmed
 
 
 class EventList(Struct, frozen=True):

@@ -8,9 +8,17 @@ from cbb._native import (
     SpoolFullError,
     VerificationError,
 )
-from cbb.investigation import Client, IncompleteSpan, QueryResult, Selection, verify_bundle
+from cbb.investigation import (
+    AnswerWarning,
+    Client,
+    IncompleteSpan,
+    QueryResult,
+    Selection,
+    verify_bundle,
+)
 
 __all__ = [
+    "AnswerWarning",
     "CbbError",
     "Client",
     "IncompleteSpan",

@@ -6,7 +6,7 @@ import os
 from collections.abc import Sequence
 from datetime import datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypedDict
+from typing import TYPE_CHECKING, Any, Literal, TypedDict
 
 from cbb import _native
 
@@ -17,6 +17,14 @@ if TYPE_CHECKING:
 IncompleteSpan = TypedDict(
     "IncompleteSpan", {"robot": str, "reason": str, "from": str, "to": str, "last_zone": str | None}
 )
+
+
+class AnswerWarning(TypedDict):
+    """One qualification of an answer. `docs/queries.md` lists the kinds."""
+
+    kind: str
+    severity: Literal["incomplete", "caution", "note"]
+    message: str
 
 
 @dataclasses.dataclass(frozen=True)
@@ -60,6 +68,10 @@ class QueryResult:
         self.covered: list[str] = self.summary["covered"]
         self.incomplete: list[IncompleteSpan] = self.summary["incomplete"]
         self.findings: list[dict[str, Any]] = self.summary["findings"]
+        self.warnings: list[AnswerWarning] = self.summary["warnings"]
+        """Each one that is more than a note was also issued as a `RuntimeWarning`."""
+        self.is_complete: bool = evaluation.is_complete()
+        """Whether `cbb query --require-complete` accepts this answer."""
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         return self._evaluation.__arrow_c_stream__(requested_schema)

@@ -8,6 +8,7 @@ use cbb_api::{ApiError, Client, ErrorBody, Request};
 use cbb_evidence::Answer;
 use cbb_platform::Platform;
 use cbb_query::EventList;
+use cbb_warning::Warning;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
@@ -34,6 +35,16 @@ impl Header {
     /// Parses the document as if it had no events.
     pub fn parse_fields<T: DeserializeOwned>(&self) -> serde_json::Result<T> {
         serde_json::from_slice(&[&self.0, LAST_LINE].concat())
+    }
+
+    /// Returns the document's warnings.
+    pub fn get_warnings(&self) -> serde_json::Result<Vec<Warning>> {
+        #[derive(Deserialize)]
+        struct Fields {
+            #[serde(default = "cbb_warning::create_unavailable_list")]
+            warnings: Vec<Warning>,
+        }
+        self.parse_fields().map(|Fields { warnings }| warnings)
     }
 
     /// Returns the IANA time zone in which to show the events.

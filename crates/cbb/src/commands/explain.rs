@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use cbb_api::Request;
 use cbb_api::query::{AncestorsResponse, EXPLAIN_PATH, ExplainRequest, RelationResponse};
+use cbb_api::warnings::read_warnings;
 use cbb_http::explain::convert_question;
 
 use super::event_list::EventListReader;
@@ -13,6 +14,7 @@ use crate::context::Context;
 use crate::destination::Destination;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::output::{ListFormat, escape_control_characters};
+use crate::warnings::{print_warnings, write_warnings};
 
 /// Show what led to an event, or whether one event happened before another
 #[derive(clap::Args)]
@@ -63,7 +65,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let request = ExplainRequest { event, other_event, limit, at, since, date, types, no_fold, proof: false };
     let write_list = async |mut reader: EventListReader, stdout: &mut Destination| {
         let header = reader.read_header(|_| ()).await?;
+        let warnings = header.get_warnings()?;
         if format == ListFormat::Json {
+            print_warnings(&warnings);
             return reader.copy_json(&header, stdout).await;
         }
         let mut table = EventTable::new(&header.get_time_zone()?)?;
@@ -75,7 +79,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
                 describe_relation(&request.event, other, &header.parse_fields()?, &events, rows.has_observed_event)
             }
         };
-        stdout.write_bytes(text.as_bytes())
+        let separator = if warnings.is_empty() { "" } else { "\n" };
+        stdout.write_bytes(format!("{text}{separator}").as_bytes())?;
+        write_warnings(&warnings, stdout)
     };
     let mut stdout = Destination::stdout();
     match arguments.bundle.open_answer()? {
@@ -113,7 +119,7 @@ async fn write_proof(context: &Context, request: ExplainRequest, path: &Path) ->
     let response = destination.write_with_failover(&client, download).await?;
     destination.commit()?;
     eprintln!("wrote {}", path.display());
-    Ok(if super::export::print_log_warning(&response) { ExitStatus::Incomplete } else { ExitStatus::Success })
+    Ok(super::export::report_bundle_warnings(&read_warnings(&response), false))
 }
 
 fn describe_ancestors(response: &AncestorsResponse, table: &EventTable, events: &str) -> String {
@@ -125,8 +131,6 @@ fn describe_ancestors(response: &AncestorsResponse, table: &EventTable, events: 
     for (is_set, note) in [
         (!response.folded.is_empty(), "--type or --no-fold lists folded events."),
         (response.truncated, "Other ancestors are omitted; raise --limit or give an earlier --since."),
-        (!response.search_complete, "Not every earlier entry was searched, so there can be further ancestors."),
-        (response.possibly_later, "The event's time bounds extend past --at, so it may have come after that time."),
     ] {
         notes.extend(is_set.then(|| note.to_owned()));
     }
@@ -156,22 +160,6 @@ fn describe_relation(first: &str, second: &str, response: &RelationResponse, pat
     let mut text = format!("{}\n", escape_control_characters(&sentence));
     if !path.is_empty() {
         text += &format!("\n{path}");
-    }
-    if is_observed {
-        text +=
-            "\nThe path has observed events, which can have happened in another order than they were recorded in.\n";
-    }
-    if response.possibly_delayed {
-        text += "\nThe last event can have been recorded late, so it can have happened before the others.\n";
-    }
-    if response.time_basis.is_some() {
-        text += "Inside an `overflow` span, an event that waited can precede its bounds.\n";
-    }
-    if response.edges.iter().any(|edge| edge == "chain_with_omissions") {
-        text += "\nSome entries between two steps of one chain are missing or were not read, and could hide a fork.\n";
-    }
-    if !response.search_complete {
-        text += "A path may exist through entries that were not searched.\n";
     }
     text
 }

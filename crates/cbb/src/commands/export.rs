@@ -2,15 +2,17 @@
 
 use std::path::PathBuf;
 
-use cbb_api::Response;
-use cbb_api::query::{ATTESTED_CAUSES_HEADER, ExportRequest, ResultCounts};
-use cbb_retrieval::{check_unknown_type, read_log_warning, read_unknown_type};
+use cbb_api::query::{ExportRequest, ResultCounts};
+use cbb_api::warnings::read_warnings;
+use cbb_retrieval::check_unknown_type;
+use cbb_warning::{Warning, WarningKind};
 use indicatif::HumanBytes;
 
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
-use crate::selection::{SelectionArguments, warn_of_unknown_types};
+use crate::selection::SelectionArguments;
+use crate::warnings::{choose_exit_status, print_warnings};
 
 /// Write the evidence bundle of a selection, which `cbb verify` checks offline
 #[derive(clap::Args)]
@@ -24,7 +26,7 @@ pub struct Arguments {
     /// The bundle file to write
     #[arg(long, short, value_name = "FILE")]
     output: PathBuf,
-    /// Exit with status 3 if any robot is incomplete; the bundle is still written
+    /// Exit with status 3 unless the answer is known to be complete; the bundle is still written
     #[arg(long)]
     require_complete: bool,
     /// Withhold the payloads of this event type; the bundle still verifies. May repeat
@@ -50,32 +52,26 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let download = async |destination: &mut Destination| {
         let mut response = cbb_retrieval::start_export(&client, &request).await?;
         let counts = ResultCounts::from_response(&response)?;
-        progress.suspend(|| warn_of_unknown_types(read_unknown_type(&response)));
-        check_unknown_type(&response, &arguments.output).map_err(|cause| BadInput::new(format!("--output {cause}")))?;
+        let warnings = read_warnings(&response);
+        check_unknown_type(&warnings, &arguments.output).map_err(|cause| BadInput::new(format!("--output {cause}")))?;
         set_progress_template(&progress, "{spinner} downloading {bytes} at {bytes_per_sec}");
         progress.set_position(0);
         while let Some(chunk) = response.read_chunk().await? {
             destination.write_bytes(&chunk)?;
             progress.inc(chunk.len() as u64);
         }
-        Ok((response, counts))
+        Ok((warnings, counts))
     };
-    let (response, counts) = destination.write_with_failover(&client, download).await?;
+    let (warnings, counts) = destination.write_with_failover(&client, download).await?;
     destination.commit()?;
     progress.finish_and_clear();
     eprintln!("wrote {} ({}): {counts}", arguments.output.display(), HumanBytes(progress.position()));
-    let attested_count = response.headers().get(ATTESTED_CAUSES_HEADER).and_then(|value| value.to_str().ok());
-    if let Some(count) = attested_count.filter(|count| *count != "0") {
-        eprintln!(
-            "{count} citations are of causes that the bundle leaves out, so only the recorder attests them; \
-             export with --all-context to include them"
-        );
-    }
-    let is_refused = print_log_warning(&response) || (arguments.require_complete && counts.incomplete_count > 0);
-    Ok(if is_refused { ExitStatus::Incomplete } else { ExitStatus::Success })
+    Ok(report_bundle_warnings(&warnings, arguments.require_complete))
 }
 
-/// Prints why the bundle in `response` does not verify. Returns false if it does.
-pub fn print_log_warning(response: &Response) -> bool {
-    read_log_warning(response).inspect(|warning| eprintln!("warning: {warning}")).is_some()
+/// Prints the `warnings` of a written bundle, and returns the exit status. A bundle that does not verify is never a success.
+pub fn report_bundle_warnings(warnings: &[Warning], require_complete: bool) -> ExitStatus {
+    print_warnings(warnings);
+    let is_unverifiable = warnings.iter().any(|warning| warning.kind == WarningKind::BundleUnverifiable);
+    choose_exit_status(warnings, require_complete || is_unverifiable)
 }

@@ -1,14 +1,13 @@
 //! `cbb findings`.
 
 use cbb_api::Request;
-use cbb_api::findings::{
-    ANNOTATE_FINDING_PATH, AnnotateFinding, FINDINGS_PATH, FindingInfo, FindingLimit, FindingList,
-};
+use cbb_api::findings::{ANNOTATE_FINDING_PATH, AnnotateFinding, FINDINGS_PATH, FindingInfo, FindingList};
 use cbb_format::FindingId;
 
 use crate::context::Context;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, print_json, print_table};
+use crate::warnings::print_warnings;
 
 /// List the defects found in the record: forks, gaps, invalid segments and others
 #[derive(clap::Args)]
@@ -57,7 +56,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         .with_parameter("site", arguments.site)
         .with_parameter("kind", arguments.kind)
         .with_parameter("evidence", Some(arguments.evidence));
-    let list: FindingList = client.fetch_json(&request).await?;
+    // The list says itself whether its registry is confirmed.
+    let list: FindingList = client.with_cached_response_handler(|| {}).fetch_json(&request).await?;
     match arguments.format {
         ListFormat::Json => print_json(&list)?,
         ListFormat::Table if list.findings.is_empty() => println!("No findings."),
@@ -66,13 +66,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             list.findings.iter().map(format_row),
         )?,
     }
-    for FindingLimit { robot, kind, count } in &list.limits_reached {
-        let subject = robot.as_ref().map_or("the cluster".to_owned(), |name| format!("robot {name:?}"));
-        let kind = serde_json::json!(kind);
-        eprintln!(
-            "warning: {subject} has reached the limit of {count} findings of kind {kind}; further ones are omitted"
-        );
-    }
+    print_warnings(&list.warnings);
     Ok(ExitStatus::Success)
 }
 

@@ -3,6 +3,7 @@
 use cbb_api::Request;
 use cbb_api::query::{SEARCH_PATH, SearchRequest, SearchResponse, SelectionRequest};
 use cbb_http::search::convert_search;
+use cbb_warning::{WarningKind, is_complete};
 use jiff::{SignedDuration, Timestamp};
 
 use super::event_list::{EventListReader, Header};
@@ -10,13 +11,13 @@ use super::query::offline::{self, BundleArguments};
 use super::query::table::EventTable;
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template, start_spinner};
-use crate::exit::{BadInput, CommandResult, ExitStatus};
-use crate::output::{ListFormat, escape_control_characters, print_rows};
-use crate::selection::{SelectionArguments, warn_of_unknown_types};
+use crate::exit::{BadInput, CommandResult};
+use crate::output::{ListFormat, print_rows};
+use crate::selection::SelectionArguments;
+use crate::warnings::{choose_exit_status, print_warnings, write_warnings};
 
 /// The range that is searched when `--from` is omitted.
 const DEFAULT_RANGE: SignedDuration = SignedDuration::from_hours(24);
-const MAX_NAMED_ROBOTS: usize = 5;
 
 /// Find or count events by type, robot, zone, text or JSON field, in a range of any length
 ///
@@ -55,6 +56,9 @@ pub struct Arguments {
     /// Return what has been found after this long, and exit 3 [default: 60]
     #[arg(long = "timeout", value_name = "SECONDS")]
     timeout_seconds: Option<u64>,
+    /// Exit with status 3 unless the answer is known to be complete
+    #[arg(long)]
+    require_complete: bool,
     /// The output format
     #[arg(long, value_enum, default_value_t)]
     format: ListFormat,
@@ -68,7 +72,7 @@ pub struct Arguments {
 fn is_degraded(response: &SearchResponse) -> bool {
     let robots = &response.possibly_incomplete;
     robots.iter().any(|robot| robot.reason == cbb_evidence::Reason::ReplicasUnavailable.as_str())
-        || (response.incomplete && robots.is_empty() && !response.timed_out)
+        || response.warnings.iter().any(|warning| warning.kind == WarningKind::RegistryUnconfirmed)
 }
 
 /// Runs the command.
@@ -100,9 +104,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let write_list = async |(reader, header): (EventListReader, Header), stdout: &mut Destination| {
         progress.finish_and_clear();
         let response: SearchResponse = header.parse_fields()?;
-        warn_of_unknown_types(response.unknown_types.clone());
         if arguments.format == ListFormat::Json {
             reader.copy_json(&header, stdout).await?;
+            print_warnings(&response.warnings);
         } else {
             let mut table = EventTable::new(&response.time_zone)?;
             let sites = response.event_sites.iter().filter(|_| response.sites.len() > 1);
@@ -112,6 +116,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             stdout.write_bytes(
                 format!("{}{separator}{}", table.format_rows(&rows), describe_matches(&response)).as_bytes(),
             )?;
+            write_warnings(&response.warnings, stdout)?;
         }
         anyhow::Ok(response)
     };
@@ -144,7 +149,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         }
     };
     stdout.commit()?;
-    Ok(if response.timed_out { ExitStatus::Incomplete } else { ExitStatus::Success })
+    Ok(choose_exit_status(&response.warnings, arguments.require_complete || response.timed_out))
 }
 
 fn add_defaults(mut selection: SelectionArguments) -> SelectionArguments {
@@ -177,23 +182,6 @@ fn describe_matches(response: &SearchResponse) -> String {
     let more =
         if response.truncated { "; there are more, so raise --limit, narrow the range or use --count" } else { "" };
     let sites = if response.sites.len() > 1 { format!(" in {} sites", response.sites.len()) } else { String::new() };
-    let mut text = format!("matches: {count}{sites}{more}\n");
-    if let Some(count @ 1..) = response.uncertain_count {
-        text += &format!("{count} of them may be outside the range or in another day, by their time bounds\n");
-    }
-    if response.incomplete && response.total_count.is_some() {
-        text += "INCOMPLETE: there may be matches that are not counted\n";
-    }
-    if response.timed_out {
-        text += "INCOMPLETE: the search timed out; raise --timeout, narrow the range, or name a robot or a type\n";
-    }
-    let robots = &response.possibly_incomplete;
-    if !robots.is_empty() {
-        let names: Vec<_> =
-            robots.iter().take(MAX_NAMED_ROBOTS).map(|row| format!("{} ({})", row.robot, row.reason)).collect();
-        let ellipsis = if robots.len() > MAX_NAMED_ROBOTS { ", …" } else { "" };
-        let names = escape_control_characters(&names.join(", ")).into_owned();
-        text += &format!("robots that may have further matches: {}: {names}{ellipsis}\n", robots.len());
-    }
-    text
+    let verdict = if is_complete(&response.warnings) { "" } else { "INCOMPLETE: there may be further matches\n" };
+    format!("matches: {count}{sites}{more}\n{verdict}")
 }

@@ -5,6 +5,7 @@ use std::ops::{Not, Range};
 
 use cbb_evidence::{Answer, Event, EventId, format_time};
 use cbb_spill::SpillVec;
+use cbb_warning::{Severity, is_complete};
 use serde::Serialize;
 use serde_json::json;
 
@@ -134,10 +135,11 @@ impl PerfettoEncoder {
         let mut output = format!("{{\"metadata\":{metadata},\"traceEvents\":[\n{site_name}").into_bytes();
 
         let Some(summary) = get_coverage(answer) else { return output };
-        let status = match (summary.incomplete.is_empty(), cbb_evidence::list_caveats(summary).is_empty()) {
+        let has_caution = summary.warnings.iter().any(|warning| warning.severity == Severity::Caution);
+        let status = match (is_complete(&summary.warnings), has_caution) {
             (false, _) => "INCOMPLETE",
-            (true, false) => "HAS CAVEATS",
-            (true, true) => "complete",
+            (true, true) => "HAS CAVEATS",
+            (true, false) => "complete",
         };
         write_record(&name_track("process_name", COVERAGE_PROCESS_ID, 0, &format!("Coverage: {status}")), &mut output);
         write_record(&name_track("thread_name", COVERAGE_PROCESS_ID, WINDOW_THREAD_ID, "window"), &mut output);

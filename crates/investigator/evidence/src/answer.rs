@@ -10,6 +10,7 @@ use crate::citation::TrackTable;
 use crate::listing::{Listing, Listings};
 use crate::payload::TrackPayloads;
 use crate::streamed_citation::list_streamed_entries;
+use crate::warnings::{describe_unconfirmed_order, list_answer_warnings};
 use crate::{
     AnswerSummary, BundleVersion, DecodeOptions, DecodedRobot, Event, EventId, Evidence, EvidenceError, EvidenceHeader,
     Executor, PayloadReader, Relation, Selection,
@@ -62,6 +63,7 @@ pub fn assemble(header: EvidenceHeader, robots: Vec<DecodedRobot>) -> Result<Ans
     let order = answer.sort_members(is_member, selection.window());
     answer.listed = order.nodes.iter().copied().filter(|&id| is_listed(id)).collect();
     (answer.loaded, answer.summary.is_order_confirmed) = (OnceLock::new(), order.conflicts.is_empty());
+    answer.summary.warnings.extend((!answer.summary.is_order_confirmed).then(describe_unconfirmed_order));
     Ok(answer)
 }
 
@@ -103,6 +105,7 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
     answer.summary.context_count = answer.listed.len() - answer.summary.event_count;
     answer.summary.event_count += streamed_event_count;
     answer.summary.context_count += streamed_context_count;
+    answer.summary.warnings = list_answer_warnings(&answer.header, &answer.summary);
     Ok(answer)
 }
 

@@ -6,7 +6,6 @@
 
 mod answer;
 mod bundle;
-mod caveats;
 mod chain;
 mod citation;
 mod coverage;
@@ -42,6 +41,7 @@ mod succession;
 mod summary;
 mod timeline;
 mod trust_root;
+mod warnings;
 
 pub use answer::{Answer, assemble, assemble_unordered, evaluate};
 pub use bundle::{
@@ -50,7 +50,6 @@ pub use bundle::{
     VerifiedBundle, encode_proofs_section, encode_query_registry_section, encode_registry_section,
     encode_robot_section, get_preamble, read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
 };
-pub use caveats::list_caveats;
 pub use cbb_causality::{
     Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Polygon, Reason, Relation, RelationKind, TimeBasis,
     Window, ZoneMap,
@@ -78,3 +77,4 @@ pub use streamed::StreamedEntries;
 pub use streamed_citation::CitedEntry;
 pub use summary::{AnswerSummary, Incomplete};
 pub use trust_root::{TrustRoot, TrustRootError};
+pub use warnings::describe_unknown_types;

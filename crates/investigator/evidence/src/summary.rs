@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_causality::{Presence, Window};
 use cbb_format::{ChainId, FindingKind};
+use cbb_warning::Warning;
 use serde::{Serialize, Serializer};
 
 use crate::location::serialize_last_poses;
@@ -77,6 +78,8 @@ pub struct AnswerSummary {
     /// False if an unmerged citation left the order through entries outside the evidence in doubt.
     #[serde(rename = "order_confirmed")]
     pub is_order_confirmed: bool,
+    /// Everything that qualifies the answer. [`cbb_warning::is_complete`] decides from this list alone.
+    pub warnings: Vec<Warning>,
 }
 
 pub(crate) fn serialize_time<S: Serializer>(time: &i64, serializer: S) -> Result<S::Ok, S::Error> {

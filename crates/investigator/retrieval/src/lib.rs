@@ -14,7 +14,7 @@ pub use export::{fetch_bundle, start_export};
 pub use output_file::{OutputFile, ProtectedFile};
 pub use plan::build_plan_request;
 pub use query::{QueryReply, fetch_answer, start_query};
-pub use warnings::{check_unknown_type, read_log_warning, read_unknown_type};
+pub use warnings::check_unknown_type;
 
 fn create_error(endpoint: &str, cause: impl ToString) -> cbb_api::ApiError {
     cbb_api::ApiError::InvalidResponse { endpoint: endpoint.into(), cause: cause.to_string() }

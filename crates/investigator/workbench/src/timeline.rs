@@ -4,9 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cbb_evidence::{
-    Answer, AnswerSummary, Event, EventId, EvidenceError, SchemaIndex, TimeBasis, format_time, list_caveats,
-};
+use cbb_evidence::{Answer, AnswerSummary, Event, EventId, EvidenceError, SchemaIndex, TimeBasis, format_time};
 use cbb_format::{ChainId, ChannelSchema};
 use cbb_spill::SpillVec;
 use indexmap::IndexSet;
@@ -31,7 +29,8 @@ const WALL_TIME_STEP_MS: f64 = 1.0 / (1 << 10) as f64;
 #[derive(Serialize)]
 struct Header<'a> {
     summary: &'a AnswerSummary,
-    caveats: Vec<String>,
+    /// The messages of the summary's warnings.
+    caveats: Vec<&'a str>,
     /// The instant from which the `time` column counts.
     origin: String,
     types: IndexSet<&'a str>,
@@ -207,7 +206,7 @@ pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Bytes
     });
     let header = Header {
         summary: answer.get_summary(),
-        caveats: list_caveats(answer.get_summary()),
+        caveats: answer.get_summary().warnings.iter().map(|warning| &*warning.message).collect(),
         origin: format_time(origin),
         types,
         time_bases,

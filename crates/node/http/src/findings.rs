@@ -9,11 +9,12 @@ use base64::prelude::BASE64_STANDARD;
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::degradation::Degradation;
-use cbb_api::findings::{AnnotateFinding, FindingFilter, FindingInfo, FindingList};
+use cbb_api::findings::{AnnotateFinding, FindingFilter, FindingInfo, FindingLimit, FindingList};
 use cbb_control_state::{Annotation, Command, CommandError, ControlState, FindingRecord};
 use cbb_evidence::SiteScope;
 use cbb_server::finding_scope::{contains_evidence, contains_finding, list_finding_sites};
 use cbb_server::findings::{describe_finding, list_reached_limits};
+use cbb_warning::{Warning, WarningKind};
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -40,7 +41,7 @@ async fn list_findings(
     if filter.evidence {
         principal.authorize_any_site(Permission::Investigate)?;
     }
-    let registry = state.get_recent_state().await;
+    let (registry, registry_warning) = state.get_recent_state_with_warning().await;
     let robot_id = filter.robot.as_ref().map(|name| find_robot(&registry, name).map(|robot| robot.id)).transpose()?;
     filter.site.as_ref().map(|name| find_site(&registry, name)).transpose()?;
     let list = state.node.control.list_findings(robot_id).await;
@@ -81,7 +82,22 @@ async fn list_findings(
     let degradation = Degradation { has_quorum, registry_version: registry.registry_version };
     let headers = (!list.unreachable_nodes.is_empty()).then(|| degradation.to_headers());
     let findings = Vec::from_iter(findings);
-    Ok((headers, Json(FindingList { limits_reached: list_reached_limits(&registry, &findings), findings })))
+    let limits_reached = list_reached_limits(&registry, &findings);
+    let unreachable_nodes = list.unreachable_nodes.iter().filter_map(|id| registry.nodes.get(*id));
+    let unreachable_names = Vec::from_iter(unreachable_nodes.map(|node| &node.name));
+    let label = "These nodes did not answer, and can hold findings that are not recorded yet";
+    let node_warning = Warning::from_names(WarningKind::NodesUnavailable, label, &unreachable_names);
+    let warnings = registry_warning.into_iter().chain(node_warning).chain(describe_limits(&limits_reached)).collect();
+    Ok((headers, Json(FindingList { findings, limits_reached, warnings })))
+}
+
+fn describe_limits(limits: &[FindingLimit]) -> Option<Warning> {
+    let describe_limit = |FindingLimit { robot, kind, count }: &FindingLimit| {
+        let kind = json!(kind);
+        format!("{} ({count} of kind {})", robot.as_deref().unwrap_or("the cluster"), kind.as_str().unwrap_or_default())
+    };
+    let label = "These have reached the limit of findings, so further ones are omitted";
+    Warning::from_names(WarningKind::FindingLimitReached, label, &Vec::from_iter(limits.iter().map(describe_limit)))
 }
 
 /// Attaches a note to a finding.

@@ -16,11 +16,13 @@ use cbb_api::query::{
     ATTESTED_CAUSES_HEADER, BUNDLE_VERSION_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryFormat, QueryRequest,
     QueryResponse, ResultCounts, SelectionRequest, UNKNOWN_TYPE_HEADER,
 };
+use cbb_api::warnings::encode_warnings;
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, AnswerSummary, Circle, DecodedRobot, Redaction, Selection};
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::system::is_system_type;
 use cbb_query::{BundleSources, PartIssuer, QueryError, QueryResult};
+use cbb_warning::{Warning, WarningKind};
 use tokio::sync::{mpsc, oneshot};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -185,7 +187,7 @@ async fn run_query(
 
 /// Encodes `result` as the response to a request with `format` and `summary_line`.
 pub(crate) fn render_result(result: QueryResult, format: QueryFormat, summary_line: bool) -> Response {
-    let headers = describe_result(&result);
+    let headers = (describe_result(&result), encode_warnings(&result.get_answer().get_summary().warnings));
     let encoding = describe_encoding(result.get_answer().get_summary(), format, summary_line);
     let body = result.into_body(|platform, answer| encode_answer(platform, answer, format, summary_line));
     (encoding, headers, Body::from_stream(body)).into_response()
@@ -248,18 +250,28 @@ fn check_redacted_types(answer: &Answer, redacted_types: &[String]) -> Result<()
     }
 }
 
-/// Returns the response headers of the bundle of `result`: its counts and any warning.
+/// Returns the response headers of the bundle of `result`: its counts and its warnings.
 pub(crate) fn describe_bundle(result: &QueryResult, log: &BundleSources) -> impl IntoResponseParts + use<> {
     let summary = result.get_answer().get_summary();
     let warning = log
         .warning
         .as_ref()
         .map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
+    let describe_defect = |cause: &String| {
+        let message = format!(
+            "The bundle does not verify with the cluster's trust root: {cause}. Check `cbb log status`, and export again."
+        );
+        Warning::new(WarningKind::BundleUnverifiable, message)
+    };
+    // The requester of a path's proof has asked for no coverage.
+    let answer_warnings = summary.warnings.iter().filter(|warning| warning.kind != WarningKind::PathWithoutCoverage);
+    let warnings = Vec::from_iter(answer_warnings.cloned().chain(log.warning.iter().map(describe_defect)));
     let attested_count = [(ATTESTED_CAUSES_HEADER, summary.omitted_context_count.to_string())];
     (
         describe_result(result),
         log.is_degraded.then(|| assess_degradation(result.get_answer()).to_headers()),
         warning,
+        encode_warnings(&warnings),
         attested_count,
         [(BUNDLE_VERSION_HEADER, u8::from(result.get_answer().get_header().version).to_string())],
     )

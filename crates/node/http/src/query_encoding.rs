@@ -48,7 +48,7 @@ pub fn describe_encoding(
         QueryFormat::Mcap | QueryFormat::McapRaw => ("application/octet-stream", "mcap"),
         QueryFormat::Perfetto => ("application/json", "trace.json"),
     };
-    let suffix = if summary.incomplete.is_empty() { "" } else { "-incomplete" };
+    let suffix = if cbb_warning::is_complete(&summary.warnings) { "" } else { "-incomplete" };
     let disposition = format!("attachment; filename=\"events{suffix}.{extension}\"");
     [(CONTENT_TYPE, media_type.to_owned()), (CONTENT_DISPOSITION, disposition)]
 }

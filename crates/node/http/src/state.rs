@@ -14,6 +14,7 @@ use cbb_control_state::{Command, ControlState, Outcome};
 use cbb_query::RECEIPT_MARGIN_NS;
 use cbb_server::Node;
 use cbb_server::audit::Act;
+use cbb_warning::Warning;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use serde::Serialize;
 use serde_json::Value;
@@ -79,13 +80,18 @@ impl AppState {
 
     /// Returns the confirmed control state or, without a Raft majority, the cached one. That marks a `GET` as degraded.
     pub async fn get_recent_state(&self) -> Arc<ControlState> {
+        self.get_recent_state_with_warning().await.0
+    }
+
+    /// Like [`Self::get_recent_state`], and also returns a warning if the state is the cached one.
+    pub(crate) async fn get_recent_state_with_warning(&self) -> (Arc<ControlState>, Option<Warning>) {
         let confirmation =
             tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version_across_election()).await;
-        let state = self.node.control.get_state();
-        if !matches!(confirmation, Ok(Ok(_))) {
+        let (state, is_confirmed) = (self.node.control.get_state(), matches!(confirmation, Ok(Ok(_))));
+        if !is_confirmed {
             let _ = UNCONFIRMED_VERSION.try_with(|version| version.set(Some(state.version)));
         }
-        state
+        (state, (!is_confirmed).then(Warning::from_unconfirmed_registry))
     }
 
     /// Returns the time for a change that takes effect from then on, or 503 if no two clocks agree.

@@ -149,9 +149,9 @@ async fn list_robot_statuses(
     Query(filter): Query<SiteFilter>,
 ) -> Result<Json<RobotStatusList>, HttpError> {
     principal.authorize_site(Permission::ReadStatus, &filter.site)?;
-    let registry = state.get_recent_state().await;
-    Ok(Json(
-        collect_robot_statuses(&state.node, &registry, find_site(&registry, &filter.site)?, &principal.get_scope())
-            .await,
-    ))
+    let (registry, registry_warning) = state.get_recent_state_with_warning().await;
+    let site = find_site(&registry, &filter.site)?;
+    let mut list = collect_robot_statuses(&state.node, &registry, site, &principal.get_scope()).await;
+    list.warnings.splice(..0, registry_warning);
+    Ok(Json(list))
 }

@@ -146,7 +146,6 @@ impl Session {
             };
             (fields, counts) = self.platform.run_blocking(WorkClass::Query, count_batch).await?;
             fields.timed_out = !outcome.deferred.is_empty() && Instant::now() >= deadline;
-            fields.incomplete |= fields.timed_out;
         }
         let search = search.clone();
         let list_matches = move || {
@@ -177,7 +176,8 @@ impl Session {
                     is_provisional = can_refine_order;
                 }
             }
-            let list = search.create_list(SearchFields { unknown_types, ..fields }, matches, counts);
+            fields.unknown_types = unknown_types;
+            let list = search.create_list(fields, matches, counts);
             answer.mark_as_outer_context(list.get_ids());
             Ok(if is_provisional { Round::Provisional((answer, list)) } else { Round::Final((answer, list)) })
         };

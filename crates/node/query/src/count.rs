@@ -118,7 +118,7 @@ pub(crate) struct CountTable {
 #[derive(Serialize)]
 pub(crate) struct Counts {
     total_count: u64,
-    uncertain_count: u64,
+    pub(crate) uncertain_count: u64,
     counts: Vec<Map<String, Value>>,
 }
 

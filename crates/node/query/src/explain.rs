@@ -6,6 +6,7 @@ use cbb_control_state::Site;
 use cbb_evidence::{Answer, EdgeKind, Event, Reason, RelationKind, Selection, TimeBasis, format_time};
 use cbb_format::SequenceRange;
 use cbb_format::system::is_system_type;
+use cbb_warning::{Warning, WarningKind};
 use serde::Serialize;
 
 use crate::ancestor_loader::load_ancestors;
@@ -128,6 +129,7 @@ struct AncestorFields {
     /// Whether the event can be later than the time that chose it.
     possibly_later: bool,
     folded: Vec<Fold>,
+    warnings: Vec<Warning>,
 }
 
 #[derive(Serialize)]
@@ -144,6 +146,49 @@ struct RelationFields {
     possibly_delayed: bool,
     /// How each step of the path follows from the one before.
     edges: Vec<EdgeKind>,
+    warnings: Vec<Warning>,
+}
+
+/// Returns the warnings of the evidence in `answer`, and each of `candidates` whose condition holds.
+fn list_warnings(answer: &Answer, candidates: &[(bool, WarningKind, &str)]) -> Vec<Warning> {
+    let candidates = candidates.iter().filter(|(applies, ..)| *applies);
+    let mut warnings = answer.get_header().list_warnings();
+    warnings.extend(candidates.map(|&(_, kind, message)| Warning::new(kind, message)));
+    warnings
+}
+
+impl RelationFields {
+    /// `is_observed` says whether a step of the path is an observed event.
+    fn list_warnings(&self, answer: &Answer, is_observed: bool) -> Vec<Warning> {
+        let candidates = [
+            (
+                !self.search_complete,
+                WarningKind::AncestryIncomplete,
+                "A path may exist through entries that were not searched.",
+            ),
+            (
+                self.edges.contains(&EdgeKind::ChainWithOmissions),
+                WarningKind::PathHasOmissions,
+                "Some entries between two steps of one chain are missing or were not read, and could hide a fork.",
+            ),
+            (
+                is_observed,
+                WarningKind::RecordingOrderOnly,
+                "The path has observed events, which can have happened in another order than they were recorded in.",
+            ),
+            (
+                self.possibly_delayed,
+                WarningKind::RecordingOrderOnly,
+                "The last event can have been recorded late, so it can have happened before the others.",
+            ),
+            (
+                self.time_basis.is_some(),
+                WarningKind::TimeUncertain,
+                "Inside an overflow span, an event that waited can precede its bounds.",
+            ),
+        ];
+        list_warnings(answer, &candidates)
+    }
 }
 
 impl Question {
@@ -182,7 +227,7 @@ impl Question {
                     (relation.kind, relation.path) = (RelationKind::Unknown, Vec::new());
                 }
                 let last_steps = relation.path.last_chunk().map(|it| it.map(|step| answer.get_event_by_id(step.node)));
-                let fields = RelationFields {
+                let mut fields = RelationFields {
                     relation: relation.kind,
                     time_basis: relation.time_basis,
                     time_zone,
@@ -191,7 +236,10 @@ impl Question {
                     possibly_delayed: last_steps.is_some_and(|[previous, last]| last.can_predate(&previous)),
                     search_complete: !relation.path.is_empty() || (is_exhaustive && !is_doubtful),
                     edges: relation.path.iter().map(|step| step.edge).collect(),
+                    warnings: Vec::new(),
                 };
+                let mut steps = relation.path.iter().map(|step| answer.get_event_by_id(step.node));
+                fields.warnings = fields.list_warnings(answer, steps.any(|event| event.header().flags.observed));
                 Ok(EventList::new(&fields, "path", relation.path.iter().map(|step| step.node).collect()))
             }
         }
@@ -206,13 +254,27 @@ fn list_ancestors(
     is_exhaustive: bool,
 ) -> EventList {
     let ancestry = Ancestry::new(answer, event.id(), options);
+    let possibly_later = matches!(subject, Subject::LastEvent(_, time) if event.interval().latest > *time);
+    let candidates = [
+        (
+            !is_exhaustive,
+            WarningKind::AncestryIncomplete,
+            "Causes may be missing: not every earlier or cited event could be read.",
+        ),
+        (
+            possibly_later,
+            WarningKind::TimeUncertain,
+            "The event's time bounds extend past the requested time, so it may have come after that time.",
+        ),
+    ];
     let fields = AncestorFields {
         robot: event.robot().into(),
         sequence: event.sequence(),
         time_zone: answer.get_header().site.time_zone.clone(),
         truncated: ancestry.is_truncated,
         search_complete: is_exhaustive,
-        possibly_later: matches!(subject, Subject::LastEvent(_, time) if event.interval().latest > *time),
+        possibly_later,
+        warnings: list_warnings(answer, &candidates),
         folded: ancestry.list_folds(),
     };
     EventList::new(&fields, "events", answer.sort_events(ancestry.listed.iter().copied()))

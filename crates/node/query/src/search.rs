@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_causality::{Area, Region, ZoneMap};
-use cbb_evidence::{Answer, Event, Interval, Reason, Selection};
+use cbb_evidence::{Answer, Event, Interval, Reason, Selection, describe_unknown_types};
+use cbb_warning::{Warning, WarningKind, format_count, is_complete};
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -62,8 +63,9 @@ pub(crate) struct SearchFields {
     pub(crate) truncated: bool,
     /// Whether the search ended before it had read the whole range.
     pub(crate) timed_out: bool,
-    /// Whether anything is known that could hide a match.
-    pub(crate) incomplete: bool,
+    /// Whether a warning says that a match can be missing.
+    incomplete: bool,
+    warnings: Vec<Warning>,
     pub(crate) unknown_types: Vec<String>,
     pub(crate) possibly_incomplete: Vec<UnsearchedRobot>,
     #[serde(flatten)]
@@ -73,8 +75,8 @@ pub(crate) struct SearchFields {
 
 impl SearchFields {
     pub(crate) fn new(time_zone: &str, reasons: BTreeMap<String, Reason>, timed_out: bool, answer: &Answer) -> Self {
-        let incomplete = timed_out || !answer.get_header().is_registry_confirmed;
-        let mut fields = Self { time_zone: time_zone.into(), timed_out, incomplete, ..Self::default() };
+        let warnings = answer.get_header().list_warnings();
+        let mut fields = Self { time_zone: time_zone.into(), timed_out, warnings, ..Self::default() };
         reasons.iter().for_each(|(robot, reason)| fields.add_robot(robot, reason.as_str()));
         fields
     }
@@ -82,13 +84,38 @@ impl SearchFields {
     /// Names `robot` as possibly incomplete, unless it already has another reason than `not_sealed`, which every
     /// range up to the present has.
     pub(crate) fn add_robot(&mut self, robot: &str, reason: &'static str) {
-        self.incomplete = true;
         let listed = &mut self.possibly_incomplete;
         match listed.binary_search_by_key(&robot, |it| &it.robot) {
             Err(index) => listed.insert(index, UnsearchedRobot { robot: robot.into(), reason }),
             Ok(index) if listed[index].reason == Reason::NotSealed.as_str() => listed[index].reason = reason,
             Ok(_) => {}
         }
+    }
+
+    /// Completes `warnings` from the other fields, and sets `incomplete`.
+    fn add_warnings(&mut self) {
+        if self.timed_out {
+            let message = "The search timed out. Narrow the range, name a robot or a type, or raise the timeout.";
+            self.warnings.push(Warning::new(WarningKind::TimedOut, message));
+        }
+        let (unsealed_robots, other_robots): (Vec<_>, Vec<_>) =
+            self.possibly_incomplete.iter().partition(|robot| robot.reason == Reason::NotSealed.as_str());
+        for (kind, state, robots) in [
+            (WarningKind::RobotsIncomplete, "incomplete", other_robots),
+            (WarningKind::RobotsNotSealed, "not sealed up to the end of the range", unsealed_robots),
+        ] {
+            let count = format_count(robots.len() as u64, "robot");
+            let label = format!("The record of {count} is {state}, so there may be further matches");
+            let names = Vec::from_iter(robots.iter().map(|row| format!("{} ({})", row.robot, row.reason)));
+            self.warnings.extend(Warning::from_names(kind, &label, &names));
+        }
+        self.warnings.extend(describe_unknown_types(&self.unknown_types));
+        if let Some(count @ 1..) = self.counts.as_ref().map(|counts| counts.uncertain_count) {
+            let count = format_count(count, "counted event");
+            let message = format!("The time bounds of {count} extend past the range, or into another day.");
+            self.warnings.push(Warning::new(WarningKind::TimeUncertain, message));
+        }
+        self.incomplete = !is_complete(&self.warnings);
     }
 }
 
@@ -274,6 +301,7 @@ impl Search {
                 fields.counts = Some(counts.into_counts(count_fields));
             }
         }
+        fields.add_warnings();
         fields.sites = self.selections.iter().map(|selection| selection.site.clone()).collect();
         fields.event_sites = matches.iter().map(|(_, site)| (*site).to_owned()).collect();
         let lacks_replicas =

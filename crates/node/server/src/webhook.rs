@@ -45,8 +45,8 @@ impl Webhook {
         let findings: Vec<_> =
             records.take(MAX_FINDINGS_PER_REQUEST).map(|record| describe_finding(state, record)).collect();
         let cursor = state.access.webhook_cursor + findings.len() as u64;
-        let body =
-            serde_json::to_vec(&FindingList { findings, limits_reached: Vec::new() }).expect("a finding has no maps");
+        let body = serde_json::to_vec(&FindingList { findings, limits_reached: Vec::new(), warnings: Vec::new() })
+            .expect("a finding has no maps");
         let mut request = self.client.build_post(&self.url).header("content-type", "application/json");
         if let Some(key) = &self.signing_key {
             request = request.header("x-cbb-signature", format!("sha256={}", hex::encode(hmac::sign(key, &body))));

@@ -1,6 +1,7 @@
 //! Findings and their annotations.
 
 use cbb_format::{ChainId, FindingId, FindingKind};
+use cbb_warning::Warning;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -82,6 +83,10 @@ pub struct FindingList {
     /// The robots and kinds of which further findings are not recorded.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub limits_reached: Vec<FindingLimit>,
+    /// Everything that qualifies the list: each warning's `kind`, `severity` and `message`.
+    #[serde(default = "cbb_warning::create_unavailable_list")]
+    #[schema(value_type = Vec<Object>)]
+    pub warnings: Vec<Warning>,
 }
 
 /// A robot that has as many findings of one kind as the recorder keeps.

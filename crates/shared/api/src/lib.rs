@@ -24,6 +24,7 @@ pub mod robots;
 pub mod salvage;
 pub mod sites;
 pub mod status;
+pub mod warnings;
 pub mod window;
 pub mod workbench;
 

@@ -1,5 +1,6 @@
 //! Queries, exports, explanations and searches.
 
+use cbb_warning::Warning;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -367,6 +368,10 @@ pub struct ResultSummary {
     /// The findings that concern the result.
     #[schema(value_type = Vec<Object>)]
     pub findings: Vec<serde_json::Value>,
+    /// Everything that qualifies the result: each warning's `kind`, `severity` and `message`.
+    #[serde(default = "cbb_warning::create_unavailable_list")]
+    #[schema(value_type = Vec<Object>)]
+    pub warnings: Vec<Warning>,
 }
 
 /// The response to a [`QueryRequest`] in the `json` format.
@@ -400,6 +405,10 @@ pub struct AncestorsResponse {
     /// The routine ancestors that are not listed, the latest first.
     #[serde(default)]
     pub folded: Vec<FoldRow>,
+    /// Everything that qualifies the explanation: each warning's `kind`, `severity` and `message`.
+    #[serde(default = "cbb_warning::create_unavailable_list")]
+    #[schema(value_type = Vec<Object>)]
+    pub warnings: Vec<Warning>,
     /// The listed ancestors and the entries that the event cites, in causal order, then the event.
     pub events: Vec<EventRow>,
 }
@@ -442,6 +451,10 @@ pub struct RelationResponse {
     pub possibly_delayed: bool,
     /// For each step of `path`: `start`, `citation`, `chain` or `chain_with_omissions`.
     pub edges: Vec<String>,
+    /// Everything that qualifies the relation: each warning's `kind`, `severity` and `message`.
+    #[serde(default = "cbb_warning::create_unavailable_list")]
+    #[schema(value_type = Vec<Object>)]
+    pub warnings: Vec<Warning>,
     /// From the earlier event to the later; empty if no hash path connects them.
     pub path: Vec<EventRow>,
 }
@@ -463,7 +476,7 @@ pub struct SearchResponse {
     /// The sites that were searched.
     #[serde(default)]
     pub sites: Vec<String>,
-    /// Whether the search timed out, a robot is possibly incomplete, or the registry was not confirmed.
+    /// Whether a warning has the severity `incomplete`.
     #[serde(default)]
     pub incomplete: bool,
     /// With `count_by`: the number of matches.
@@ -486,6 +499,10 @@ pub struct SearchResponse {
     pub unknown_types: Vec<String>,
     /// The robots that may have further matches. A query gives their missing spans.
     pub possibly_incomplete: Vec<UnsearchedRobot>,
+    /// Everything that qualifies the result: each warning's `kind`, `severity` and `message`.
+    #[serde(default = "cbb_warning::create_unavailable_list")]
+    #[schema(value_type = Vec<Object>)]
+    pub warnings: Vec<Warning>,
     /// The matches in causal order, or in its reverse with `newest_first`.
     pub events: Vec<EventRow>,
 }

@@ -1,5 +1,6 @@
 //! The routes that the web page adds to those of the command line.
 
+use cbb_warning::Warning;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -129,4 +130,8 @@ pub struct RobotStatusList {
     pub time: String,
     /// The robots, in the order of enrolment.
     pub robots: Vec<RobotStatus>,
+    /// Everything that qualifies the list: each warning's `kind`, `severity` and `message`.
+    #[serde(default = "cbb_warning::create_unavailable_list")]
+    #[schema(value_type = Vec<Object>)]
+    pub warnings: Vec<Warning>,
 }

@@ -9,11 +9,13 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use bytes::Bytes;
 use cbb_api::query::{QueryFormat, ResultCounts, ResultSummary};
+use cbb_api::warnings::read_warnings;
 use cbb_evidence::Answer;
 use cbb_http::query::count_result;
 use cbb_http::query_encoding::encode_answer;
 use cbb_platform::Platform;
 use cbb_retrieval::QueryReply;
+use cbb_warning::Warning;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -22,8 +24,9 @@ use self::offline::BundleArguments;
 use self::table::{ALIGNED_ROW_COUNT, EventTable, Rows};
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template};
-use crate::exit::{BadInput, CommandResult, ExitStatus};
-use crate::selection::{SelectionArguments, warn_of_unknown_types};
+use crate::exit::{BadInput, CommandResult};
+use crate::selection::SelectionArguments;
+use crate::warnings::{choose_exit_status, print_warnings, write_warnings};
 
 /// The JSON that is turned into table rows at once.
 const TABLE_BATCH_BYTES: usize = 1 << 20;
@@ -44,7 +47,7 @@ pub struct Arguments {
     /// Write to this file in place of standard output
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
-    /// Exit with status 3 if any robot is incomplete
+    /// Exit with status 3 unless the answer is known to be complete
     #[arg(long)]
     require_complete: bool,
     #[command(flatten)]
@@ -97,7 +100,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let progress = destination.start_progress("gathering evidence");
     let format = arguments.format.get_encoding();
     let write = async |reply, destination: &mut _| write_reply(reply, arguments.format, destination, &progress).await;
-    let (counts, note) = match arguments.bundle.open_answer()? {
+    let (warnings, note) = match arguments.bundle.open_answer()? {
         Some(answer) => {
             let answer = offline::select_answer(answer, &arguments.selection)?;
             write(QueryReply::Evaluated(answer.into()), &mut destination).await?
@@ -113,26 +116,25 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     destination.commit()?;
     progress.finish_and_clear();
     eprint!("{note}");
-    let is_refused = arguments.require_complete && counts.incomplete_count > 0;
-    Ok(if is_refused { ExitStatus::Incomplete } else { ExitStatus::Success })
+    if arguments.format != Format::Table {
+        print_warnings(&warnings);
+    }
+    Ok(choose_exit_status(&warnings, arguments.require_complete))
 }
 
-/// Writes `reply`, and returns its counts and the text for stderr.
+/// Writes `reply`, and returns its warnings and the text for stderr.
 async fn write_reply(
     reply: QueryReply,
     output_format: Format,
     destination: &mut Destination,
     progress: &ProgressBar,
-) -> anyhow::Result<(ResultCounts, String)> {
+) -> anyhow::Result<(Vec<Warning>, String)> {
     let format = output_format.get_encoding();
     progress.set_position(0);
-    let (counts, unknown_types) = match &reply {
-        QueryReply::Evaluated(answer) => (count_result(answer), answer.get_summary().unknown_types.clone()),
-        QueryReply::Rendered(response) => {
-            (ResultCounts::from_response(response)?, Vec::from_iter(cbb_retrieval::read_unknown_type(response)))
-        }
+    let (counts, warnings) = match &reply {
+        QueryReply::Evaluated(answer) => (count_result(answer), answer.get_summary().warnings.clone()),
+        QueryReply::Rendered(response) => (ResultCounts::from_response(response)?, read_warnings(response)),
     };
-    warn_of_unknown_types(unknown_types);
     let has_line_per_event = matches!(format, QueryFormat::Json | QueryFormat::Jsonl);
     if has_line_per_event {
         progress.set_length(counts.event_count);
@@ -161,9 +163,13 @@ async fn write_reply(
             let summary: ResultSummary = serde_json::from_value(summary)?;
             EventTable::new(&summary.time_zone)?.format_coverage(&summary)
         }
-        Format::Table => write_table(reply, destination, progress, counts).await.map(|()| String::new())?,
+        Format::Table => {
+            write_table(reply, destination, progress, counts).await?;
+            progress.suspend(|| write_warnings(&warnings, destination))?;
+            String::new()
+        }
     };
-    Ok((counts, note))
+    Ok((warnings, note))
 }
 
 type Chunks<'a> = BoxStream<'a, anyhow::Result<Bytes>>;

@@ -214,18 +214,6 @@ impl EventTable {
             let get_field = |name: &str| finding[name].as_str().unwrap_or("-");
             lines.push(format!("FINDING: {} {}: {}", get_field("kind"), get_field("robot"), get_field("detail")));
         }
-        if summary.omitted_context_count > 0 {
-            let count = summary.omitted_context_count;
-            lines.push(format!(
-                "{count} resolved citations are of events that are not listed; --all-context lists them"
-            ));
-        }
-        if !summary.registry_confirmed {
-            lines.push("WARNING: the registry version could not be confirmed; a new robot may be missing".into());
-        }
-        if !summary.fork_absence_confirmed {
-            lines.push("WARNING: too few replicas answered to confirm that there is no fork".into());
-        }
         lines.iter().map(|line| format!("{}\n", escape_control_characters(line))).collect()
     }
 

@@ -10,12 +10,14 @@ use cbb_api::robots::{
 };
 use cbb_api::workbench::{ROBOT_STATUS_PATH, RobotStatusList};
 use cbb_format::KeyId;
+use cbb_warning::WarningKind;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{DecimalBytes, HumanCount};
 
 use crate::context::Context;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, print_json, print_table, shorten_time};
+use crate::warnings::print_warnings;
 
 const MAX_CONCURRENT_SITES: usize = 8;
 
@@ -117,6 +119,10 @@ pub async fn run_list(arguments: ListArguments, context: &Context) -> CommandRes
     };
     let sites: BTreeSet<_> = list.robots.iter().map(|robot| robot.site.clone()).collect();
     let lists: Vec<_> = stream::iter(sites).map(fetch_statuses).buffered(MAX_CONCURRENT_SITES).try_collect().await?;
+    // The client has already warned of an unconfirmed registry.
+    let warnings = lists.iter().flat_map(|list| &list.warnings);
+    let warnings = warnings.filter(|warning| warning.kind != WarningKind::RegistryUnconfirmed);
+    print_warnings(BTreeMap::from_iter(warnings.map(|warning| (&warning.message, warning))).into_values());
     let statuses: BTreeMap<_, _> = lists.iter().flat_map(|list| &list.robots).map(|it| (&it.name, it)).collect();
     let robots = list.robots.into_iter().map(|robot| {
         let status = statuses.get(&robot.name);

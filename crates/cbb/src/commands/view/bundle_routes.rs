@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, IntoResponseParts, Response};
 use axum::routing::{get, post};
 use cbb_api::access::{CALLER_PATH, Role};
 use cbb_api::query::{EXPLAIN_PATH, EXPORT_PATH, ExplainRequest, QUERY_PATH, QueryRequest, SEARCH_PATH, SearchRequest};
+use cbb_api::warnings::encode_warnings;
 use cbb_api::workbench::{REPORT_PATH, ReportRequest, SITE_MAP_PATH, TIMELINE_PATH, VERIFY_PATH, Verification};
 use cbb_evidence::{Answer, Selection};
 use cbb_http::explain::convert_question;
@@ -97,15 +98,20 @@ fn respond_with_events(file: Arc<BundleFile>, list: EventList) -> Response {
     ([(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
-async fn export_events(State(file): FileState, Json(request): Json<QueryRequest>) -> Response {
-    let QueryRequest { format, summary_line, .. } = request;
-    let counts = count_result(&file.bundle.answer).to_headers();
-    let encoding = describe_encoding(file.bundle.answer.get_summary(), format, summary_line);
-    (encoding, counts, Body::from_stream(encode_answer(Platform::system(), file, format, summary_line))).into_response()
+fn describe_answer(answer: &Answer) -> impl IntoResponseParts + use<> {
+    (count_result(answer).to_headers(), encode_warnings(&answer.get_summary().warnings))
 }
 
-async fn get_bundle(State(file): FileState) -> Bytes {
-    file.bytes.clone()
+async fn export_events(State(file): FileState, Json(request): Json<QueryRequest>) -> Response {
+    let QueryRequest { format, summary_line, .. } = request;
+    let headers = describe_answer(&file.bundle.answer);
+    let encoding = describe_encoding(file.bundle.answer.get_summary(), format, summary_line);
+    (encoding, headers, Body::from_stream(encode_answer(Platform::system(), file, format, summary_line)))
+        .into_response()
+}
+
+async fn get_bundle(State(file): FileState) -> Response {
+    (describe_answer(&file.bundle.answer), file.bytes.clone()).into_response()
 }
 
 async fn export_report(State(file): FileState, Json(request): Json<ReportRequest>) -> Result<Response, HttpError> {

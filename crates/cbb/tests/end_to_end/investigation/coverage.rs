@@ -89,7 +89,7 @@ async fn names_a_type_that_no_event_has() {
         ["query", "query --format csv", "search", "export --output typed.cbb"].map(|it| format!("{it} {selection}"));
     for command in commands.into_iter().chain(["query", "search"].map(|it| format!("{it} {OFFLINE}"))) {
         let output = cluster.run(&format!("{command} --type brkae")).await.assert_success();
-        assert!(output.stderr.contains(r#"unknown type "brkae""#), "{command}: {}", output.stderr);
+        assert!(output.stderr.contains("No stored event has this type: brkae."), "{command}: {}", output.stderr);
     }
     let answer = run_query(&cluster, &format!("{selection} --type brake --type brkae")).await;
     assert_eq!(answer["unknown_types"], json!(["brkae"]));

@@ -20,6 +20,7 @@ mod search_prefix;
 mod starvation;
 pub mod stitching;
 mod unsaved;
+mod warnings;
 
 use std::collections::BTreeSet;
 

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use cbb_evidence::{Answer, AnswerSummary, FindingRecord, Incomplete, list_caveats};
+use cbb_evidence::{Answer, AnswerSummary, FindingRecord, Incomplete};
+use cbb_warning::{Severity, is_complete};
 use maud::{Markup, html};
 
 use super::text::{SiteClock, Untrusted};
@@ -20,23 +21,29 @@ pub fn abbreviate_names(names: &[String]) -> String {
 
 pub fn render_coverage(summary: &AnswerSummary, clock: &SiteClock) -> Markup {
     let incomplete_count = BTreeSet::from_iter(summary.incomplete.iter().map(|span| &span.robot)).len();
-    let caveats = list_caveats(summary);
-    let mut problems = (incomplete_count > 0)
-        .then_some("The record is incomplete.")
-        .into_iter()
-        .chain(caveats.iter().map(String::as_str));
-    let problem = problems.next();
+    let has_caution = summary.warnings.iter().any(|warning| warning.severity == Severity::Caution);
+    let problem = match (is_complete(&summary.warnings), has_caution) {
+        (false, _) => Some("The record is incomplete."),
+        (true, true) => Some("The record has caveats."),
+        (true, false) => None,
+    };
     let count_leading = |count: usize| count.min(MAX_LEADING_ITEMS);
     let (spans, other_spans) = summary.incomplete.split_at(count_leading(summary.incomplete.len()));
     let (findings, other_findings) = summary.findings.split_at(count_leading(summary.findings.len()));
     html! {
         h2 { "Coverage" }
         p.verdict.warning[problem.is_some()] {
-            strong { @if let Some(problem) = problem { "▲ " (Untrusted(problem)) } @else { "✓ The record is complete." } }
+            strong { @if let Some(problem) = problem { "▲ " (problem) } @else { "✓ The record is complete." } }
             " Robots covered: " (summary.covered.len()) ", of which elsewhere in the site: " (summary.elsewhere.len())
             ". Incomplete: " (incomplete_count) ". Findings: " (summary.findings.len()) "."
         }
-        @for caveat in problems { p.verdict.warning { "▲ " (Untrusted(caveat)) } }
+        @for warning in &summary.warnings {
+            @if warning.severity == Severity::Note {
+                p.muted { (Untrusted(&warning.message)) }
+            } @else {
+                p.verdict.warning { "▲ " (Untrusted(&warning.message)) }
+            }
+        }
         (render_missing_spans(spans, summary, clock))
         @if !other_spans.is_empty() { p { "Further missing spans, in the appendix: " (other_spans.len()) "." } }
         (render_findings(findings))

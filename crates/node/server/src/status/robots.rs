@@ -11,6 +11,7 @@ use cbb_evidence::SiteScope;
 use cbb_format::{NodeId, RobotId, SequenceRange, StreamClass};
 use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::StoreError;
+use cbb_warning::{Warning, WarningKind};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -93,14 +94,19 @@ pub async fn collect_robot_statuses(
     let calls =
         requests.iter().map(|(replica, ids)| node.mesh.call(*replica, &ViewRobots(ids.clone()), STATUS_TIMEOUT));
     let mut views = BTreeMap::<RobotId, BTreeMap<NodeId, RobotView>>::new();
+    let mut unavailable_nodes = Vec::new();
     for ((replica, ids), response) in requests.iter().zip(join_all(calls).await) {
-        for (id, view) in ids.iter().zip(response.ok().flatten().unwrap_or_default()) {
+        let response = response.ok().flatten();
+        unavailable_nodes.extend(state.nodes.get(*replica).filter(|_| response.is_none()).map(|node| &node.name));
+        for (id, view) in ids.iter().zip(response.unwrap_or_default()) {
             views.entry(*id).or_default().insert(*replica, view);
         }
     }
     let robots =
         robots.iter().map(|robot| merge_views(state, robot, scope, &views.remove(&robot.id).unwrap_or_default()));
-    RobotStatusList { robots: robots.collect(), time: format_time(node.get_wall_time()) }
+    let label = "These nodes did not answer, so a robot's connection and last seal can be outdated";
+    let warnings = Vec::from_iter(Warning::from_names(WarningKind::NodesUnavailable, label, &unavailable_nodes));
+    RobotStatusList { robots: robots.collect(), time: format_time(node.get_wall_time()), warnings }
 }
 
 fn list_replicas(state: &ControlState, robot: &Robot) -> impl Iterator<Item = NodeId> {

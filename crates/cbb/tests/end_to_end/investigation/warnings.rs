@@ -1,0 +1,56 @@
+//! The warnings of answers, and the exit status that follows from them.
+
+use serde_json::json;
+
+use super::*;
+use crate::harness::{list_field, wait_until};
+
+/// Returns the kind of each warning of `document`.
+fn list_kinds(document: &Value) -> Vec<&str> {
+    list_field(&document["warnings"], "kind")
+}
+
+#[tokio::test]
+async fn unconfirmed_registry_is_incomplete_although_no_known_robot_is() {
+    let cluster = start_with_robots("", &[]).await;
+    let selection = "--site plant --from 2020-01-01T00:00:00Z --to 2020-01-01T00:00:30Z";
+    let commands = ["query", "query --format csv", "export --output incident.cbb", "search", "search --count"];
+    let run_strictly = async |command: &str| cluster.run(&format!("{command} {selection} --require-complete")).await;
+    for command in commands {
+        run_strictly(command).await.assert_success();
+    }
+
+    let has_site = async || {
+        let request = cbb_api::Request::get("/v1/sites/map").with_parameter("site", Some("plant"));
+        cluster.nodes.client().with_single_endpoint(2).send_request(&request).await.ok()
+    };
+    wait_until("node-3 knows the site", has_site).await;
+    cluster.nodes.kill_node(0).await.unwrap();
+    cluster.nodes.kill_node(1).await.unwrap();
+    let run_query = async || crate::robot_session::run_query(&cluster, selection).await;
+    let probe = async || Some(run_query().await).filter(|answer| answer["registry_confirmed"] == false);
+    let answer = wait_until("the registry is unconfirmed", probe).await;
+    assert_eq!((list_kinds(&answer)[0], &answer["incomplete"]), ("registry_unconfirmed", &json!([])));
+    let message = answer["warnings"][0]["message"].as_str().unwrap();
+    for output in futures::future::join_all(commands.map(run_strictly)).await {
+        output.assert_error(3, message);
+    }
+    for command in ["query", "search"] {
+        cluster.run(&format!("{command} {OFFLINE} --require-complete")).await.assert_error(3, message);
+    }
+    let (findings, robots) = tokio::join!(cluster.run("findings --format json"), cluster.run("robot list"));
+    assert_eq!(findings.stderr.matches(message).count(), 1, "{findings:?}");
+    assert_eq!(list_kinds(&findings.parse_json()), ["registry_unconfirmed", "nodes_unavailable"]);
+    robots.assert_error(0, message);
+}
+
+#[tokio::test]
+async fn findings_name_a_failed_follower_and_do_not_doubt_the_registry() {
+    let cluster = start_with_robots("", &[]).await;
+    let follower_index = (crate::monitoring::find_leader_index(&cluster).await + 1) % 3;
+    cluster.nodes.kill_node(follower_index).await.unwrap();
+    let output = cluster.run("findings --format json").await;
+    assert!(output.stderr.contains(&format!("node-{}", follower_index + 1)), "{output:?}");
+    assert!(!output.stderr.contains("registry"), "{output:?}");
+    assert_eq!(list_kinds(&output.parse_json()), ["nodes_unavailable"]);
+}

@@ -1,0 +1,67 @@
+//! The warnings of an evaluated selection.
+
+use cbb_warning::{Warning, WarningKind, format_count, format_names};
+
+use crate::{AnswerSummary, EvidenceHeader};
+
+impl EvidenceHeader {
+    /// Returns a warning for each thing that the recorder could not confirm. Searches and explanations have them too.
+    pub fn list_warnings(&self) -> Vec<Warning> {
+        let fork_message = "Too few replicas answered to rule out an unknown fork.";
+        let warnings = [
+            (!self.is_registry_confirmed).then(Warning::from_unconfirmed_registry),
+            (!self.is_fork_absence_confirmed).then(|| Warning::new(WarningKind::ForkAbsenceUnconfirmed, fork_message)),
+        ];
+        warnings.into_iter().flatten().collect()
+    }
+}
+
+/// Returns the warning about the requested `types` that no stored event has, if there are any.
+pub fn describe_unknown_types(types: &[String]) -> Option<Warning> {
+    Warning::from_names(WarningKind::UnknownType, "No stored event has this type", types)
+}
+
+/// Returns the warning of an answer whose `is_order_confirmed` is false.
+pub(crate) fn describe_unconfirmed_order() -> Warning {
+    let message = "A logical clock is out of range, so order through omitted events is not guaranteed.";
+    Warning::new(WarningKind::OrderUnconfirmed, message)
+}
+
+/// Returns the warnings of `summary` that do not depend on the order of the events.
+pub(crate) fn list_answer_warnings(header: &EvidenceHeader, summary: &AnswerSummary) -> Vec<Warning> {
+    let mut warnings = Vec::from_iter(describe_incomplete_robots(summary));
+    warnings.extend(header.list_warnings());
+    if !header.path.is_empty() {
+        let message = "This is the proof of a path. It has no window, and covers no robot.";
+        warnings.push(Warning::new(WarningKind::PathWithoutCoverage, message));
+    } else if summary.covered.is_empty() && summary.incomplete.is_empty() {
+        let message = "No robot of this question was at the site during the window. Check the date.";
+        warnings.push(Warning::new(WarningKind::NoRobots, message));
+    }
+    let is_omitted = |robot: &&String| summary.selected.binary_search(robot).is_err();
+    let omitted_robots = Vec::from_iter(summary.unlocated.iter().filter(is_omitted));
+    let label = "The bundle leaves out these robots, and does not show that they were outside the area";
+    warnings.extend(Warning::from_names(WarningKind::UnlocatedRobotsOmitted, label, &omitted_robots));
+    warnings.extend(describe_unknown_types(&summary.unknown_types));
+    let label = "Not at this site during the window";
+    warnings.extend(Warning::from_names(WarningKind::NotInSite, label, &summary.not_in_site));
+    if summary.omitted_context_count > 0 {
+        let message = format!(
+            "The answer leaves out the cited event of {}, which only the recorder attests. \
+             The option --all-context includes those events.",
+            format_count(summary.omitted_context_count as u64, "resolved citation")
+        );
+        warnings.push(Warning::new(WarningKind::ContextOmitted, message));
+    }
+    warnings
+}
+
+fn describe_incomplete_robots(summary: &AnswerSummary) -> Option<Warning> {
+    let mut robots = Vec::from_iter(summary.incomplete.iter().map(|span| &span.robot));
+    robots.dedup();
+    (!robots.is_empty()).then(|| {
+        let count = format_count(robots.len() as u64, "robot");
+        let message = format!("The record of {count} is incomplete: {}.", format_names(&robots));
+        Warning::new(WarningKind::RobotsIncomplete, message)
+    })
+}
