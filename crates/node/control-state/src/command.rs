@@ -75,7 +75,7 @@ pub enum Command {
     Move(MoveCommand),
     /// Increments [`StateArchive::reserved_number`].
     ReserveArchiveNumber,
-    /// Sets [`StateArchive::is_rolled_back`].
+    /// Opens a gap whose start is unknown. Before the first era it sets [`StateArchive::is_rolled_back`].
     RecordRollback,
     /// Registers where a machine is from `location.since` on.
     SetFixedLocation { robot: RobotId, location: FixedLocation },
@@ -117,6 +117,8 @@ pub enum Command {
     AddPlaceholderRobot { name: String, site_history: Vec<SiteInterval>, retired_at: Option<i64> },
     /// Records that committed heads cover each audit entry that `node` wrote in `period`. Idempotent.
     AttestAudit { node: NodeId, period: AttestedPeriod },
+    /// Changes the eras or the gaps.
+    Lineage(LineageCommand),
 }
 
 impl Command {

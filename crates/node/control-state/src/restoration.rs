@@ -31,8 +31,13 @@ pub struct Restoration {
 impl Restoration {
     /// Two restorations of one backup know nothing of each other, so the range is random.
     fn get_first_id(&self) -> u32 {
-        MIN_RANDOM_ID + (self.id % u64::from(MIN_RANDOM_ID - 2 * ID_GAP)) as u32
+        derive_first_id(self.id)
     }
+}
+
+/// Returns the start of the range of ids that `random` selects.
+pub(crate) fn derive_first_id(random: u64) -> u32 {
+    MIN_RANDOM_ID + (random % u64::from(MIN_RANDOM_ID - 2 * ID_GAP)) as u32
 }
 
 impl ControlState {
@@ -45,6 +50,7 @@ impl ControlState {
                 restoration.id = restoration.id.wrapping_add(ID_GAP.into());
             }
         }
+        self.start_restoration_gap(&restoration);
         // No cluster commits a version each microsecond, so this exceeds what any earlier restoration has reached.
         let microseconds =
             (restoration.time.max(restoration.backup_time).max(0) as u64 / 1000).max(MIN_RESTORED_VERSION);
@@ -57,7 +63,6 @@ impl ControlState {
         self.restorations.push_back(Restoration { time: i64::MAX, ..restoration });
         self.start_log_origin();
         self.transparency.suspend_log(first_version);
-        self.state_archive.is_rolled_back = false;
         self.state_archive.changed_version = first_version;
         Ok(())
     }
@@ -67,8 +72,9 @@ impl ControlState {
         self.restorations.last().is_some_and(|restoration| restoration.time == i64::MAX)
     }
 
-    pub(crate) fn complete_restoration(&mut self, time: i64) {
+    pub(crate) fn complete_restoration(&mut self, time: i64) -> Result<(), CommandError> {
         self.restorations.iter_mut().filter(|it| it.time == i64::MAX).for_each(|restoration| restoration.time = time);
+        self.end_restoration_gaps(time)
     }
 
     /// Returns the id of the next row of a table that has `row_count` rows. Rows are never deleted.
@@ -78,7 +84,7 @@ impl ControlState {
             // Stored commands must give the same ids when they are replayed.
             _ => self.restorations.len() as u32 * ID_GAP,
         };
-        first_id + row_count as u32 + 1
+        self.lineage.first_id.unwrap_or(first_id) + row_count as u32 + 1
     }
 
     /// As [`Self::get_next_id`], for a table with recovered rows, which can have any id.

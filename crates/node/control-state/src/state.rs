@@ -86,6 +86,9 @@ pub struct ControlState {
     /// The periods in which each node's audit entries are known to be complete.
     #[serde(default)]
     pub audit_periods: AuditPeriods,
+    /// The eras and the gaps of this history.
+    #[serde(default)]
+    pub lineage: Lineage,
 }
 
 impl ControlState {
@@ -112,6 +115,7 @@ impl ControlState {
             state_archive: Default::default(),
             fixed_locations: Default::default(),
             audit_periods: Default::default(),
+            lineage: Default::default(),
         };
         state.start_log_origin();
         state
@@ -139,6 +143,7 @@ impl ControlState {
     /// Runs `command`. Handlers may fail halfway, because `apply_at` then discards the state.
     fn dispatch(&mut self, command: Command) -> Result<Outcome, CommandError> {
         self.state_archive.admit_command(&command, self.version)?;
+        self.note_command(&command);
         if command.changes_registry() {
             self.registry_version = self.version;
         }
@@ -188,10 +193,7 @@ impl ControlState {
             Command::RecoverRobots { robots, replica_sets } => self.recover_robots(robots, replica_sets),
             Command::RecoverShard(recovery) => self.recover_shard(*recovery),
             Command::RecoverReplicas { shard, replicas } => self.recover_replicas(shard, replicas),
-            Command::CompleteRestoration { time } => {
-                self.complete_restoration(time);
-                Ok(())
-            }
+            Command::CompleteRestoration { time } => self.complete_restoration(time),
             Command::UpdateSite(update) => self.update_site(update),
             Command::RegisterChain { robot, chain, time } => self.robots.register_chain(robot, chain, time),
             Command::AddRobotKey { robot, public_key, time } => self.robots.add_key(robot, public_key, time),
@@ -223,7 +225,8 @@ impl ControlState {
             Command::Access(command) => self.access.apply(command),
             Command::Move(command) => self.announced_moves.apply(command, self.version),
             Command::Hold(command) => self.holds.apply(command),
-            Command::Transparency(command) => self.transparency.apply(command, self.version),
+            Command::Transparency(command) => self.apply_transparency_command(command),
+            Command::Lineage(command) => self.apply_lineage_command(command),
             Command::Retention(command) => self.retention.apply(command, &self.holds, &mut self.retention_grace),
             Command::AttestAudit { node, period } => {
                 self.audit_periods.insert(node, period);
@@ -238,7 +241,10 @@ impl ControlState {
                 Ok(())
             }
             Command::RecordRollback => {
-                self.state_archive.is_rolled_back = true;
+                match self.lineage.has_eras() {
+                    true => self.open_recorded_rollback(),
+                    false => self.state_archive.is_rolled_back = true,
+                }
                 Ok(())
             }
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, CommandError, TransparencyCommand};
+use crate::{Command, CommandError, LineageCommand, TransparencyCommand};
 
 /// The progress of archiving the control state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,7 +12,7 @@ pub struct StateArchive {
     pub reserved_number: u64,
     /// The last version with a change that a restore must not lose.
     pub changed_version: u64,
-    /// Whether the archive has been found with a higher number. Only a restore clears it.
+    /// Whether a cluster of format version 2 has found a higher number in the archive. The first era makes it a gap.
     pub is_rolled_back: bool,
 }
 
@@ -42,6 +42,7 @@ impl StateArchive {
             }
             Atomic(_)
             | ReserveArchiveNumber
+            | Lineage(LineageCommand::StartEra { .. } | LineageCommand::CheckEra { .. })
             | SetNodeDown { .. }
             | SetRobotLoad { .. }
             | Transparency(TransparencyCommand::Advance(_) | TransparencyCommand::Attest { .. }) => {}

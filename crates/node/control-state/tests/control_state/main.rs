@@ -2,6 +2,7 @@
 
 mod commands;
 mod fixtures;
+mod lineage;
 mod placement;
 mod replay;
 mod retention;
