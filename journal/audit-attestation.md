@@ -31,6 +31,8 @@ already fetched the heads.
 - The period's start is derived from the monotonic clock, and it is committed only under a confirmed wall clock. A node whose clock is an hour
   behind would otherwise attest an hour in which it did not run.
 - Two attestations join only if both clocks advanced alike. A machine that resumes from a memory snapshot thus leaves a hole.
+- A draining node refuses single copies, and the drain waits until it has attested that. The first version lacked this, and a node that was
+  drained, switched off and removed gave exit status 3 for ever.
 - Attestations are in the control state, so a rollback of all nodes loses them with the entries, and the period becomes unverified by itself.
 
 ## Cost

@@ -12,7 +12,7 @@ const MAX_PERIODS_PER_NODE: usize = 1000;
 pub struct AttestedPeriod {
     pub from: i64,
     pub to: i64,
-    /// The process stopped at `to`, or its node was being removed.
+    /// The process stopped at `to`, or its node was being drained or removed.
     pub is_last: bool,
     /// The process refused every request whose entry had no second copy.
     pub requires_two_copies: bool,

@@ -41,6 +41,7 @@ impl StateArchive {
                 return Err(CommandError::Conflict(Self::ROLLBACK_MESSAGE.to_owned()));
             }
             Atomic(_)
+            | AttestAudit { .. }
             | ReserveArchiveNumber
             | Lineage(LineageCommand::StartEra { .. } | LineageCommand::CheckEra { .. })
             | SetNodeDown { .. }

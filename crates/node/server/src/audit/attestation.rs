@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::{AccessCommand, AttestedPeriod, AuditHead, Command};
+use cbb_control_state::{AccessCommand, AttestedPeriod, AuditHead, Command, NodeStatus};
 use cbb_format::{Hash, NodeId};
 use cbb_protocol::{Rpc, TrafficClass};
 use parking_lot::Mutex;
@@ -76,6 +76,8 @@ struct Progress {
     start: Instant,
     /// The time of `start`, once it ends an attested period.
     start_time: Option<i64>,
+    /// Whether the node was draining at its last attestation.
+    was_draining: bool,
     /// When the batch that is being stored got its time. Its acts can still be performed.
     batch_start: Option<Instant>,
     /// The last stored head of each chain of this process, until the head is committed.
@@ -85,7 +87,7 @@ struct Progress {
 /// This process's knowledge of its own entries.
 pub(super) struct Attester {
     copies: Arc<Copies>,
-    pub(super) requires_two_copies: bool,
+    requires_two_copies: bool,
     is_clock_confirmed: Box<dyn Fn() -> bool + Send + Sync>,
     progress: Mutex<Progress>,
 }
@@ -97,7 +99,7 @@ impl Attester {
         requires_two_copies: bool,
         is_clock_confirmed: Box<dyn Fn() -> bool + Send + Sync>,
     ) -> Arc<Self> {
-        let progress = Progress { start: started_at, start_time: None, batch_start: None, heads: BTreeMap::new() };
+        let progress = Progress { start: started_at, start_time: None, was_draining: false, batch_start: None, heads: BTreeMap::new() };
         let attester = Arc::new(Self { copies, requires_two_copies, is_clock_confirmed, progress: progress.into() });
         let (statement_attester, last_attester) = (attester.clone(), attester.clone());
         attester.copies.mesh.register(move |_, GetStatement| {
@@ -109,6 +111,21 @@ impl Attester {
             async move { attester.commit_period(true).await }
         });
         attester
+    }
+
+    fn is_draining(&self) -> bool {
+        let control = &self.copies.control;
+        control.get_state().nodes.get(control.get_node_id()).is_some_and(|node| node.status == NodeStatus::Draining)
+    }
+
+    /// Whether an act may be performed when its entry has one copy. A draining node's disk is about to leave.
+    pub(super) fn allows_single_copy(&self) -> bool {
+        !self.requires_two_copies && !self.is_draining()
+    }
+
+    /// Whether the node is draining, and has not attested that yet.
+    pub(super) fn is_drain_unattested(&self) -> bool {
+        self.is_draining() && !self.progress.lock().was_draining
     }
 
     /// Returns the time of the next batch's entries. No attestation passes that time before [`Self::finish_batch`].
@@ -150,6 +167,7 @@ impl Attester {
         if !(self.is_clock_confirmed)() {
             return false;
         }
+        let is_draining = self.is_draining();
         let (open_period, (end, end_time), heads) = self.read_progress();
         let mut commands = Vec::new();
         for head in heads {
@@ -159,11 +177,11 @@ impl Attester {
             commands.push(Command::Access(AccessCommand::AdvanceAuditHead(head)));
         }
         let (node, period) = (self.copies.control.get_node_id(), open_period.close(end_time));
-        commands.push(Command::AttestAudit { node, period: AttestedPeriod { is_last, ..period } });
+        commands.push(Command::AttestAudit { node, period: AttestedPeriod { is_last: is_last || is_draining, ..period } });
         let is_committed = self.copies.control.propose(Command::Atomic(commands)).await.is_ok();
         let mut progress = self.progress.lock();
         if is_committed && end >= progress.start {
-            (progress.start, progress.start_time) = (end, Some(end_time));
+            (progress.start, progress.start_time, progress.was_draining) = (end, Some(end_time), is_draining);
         }
         is_committed
     }
@@ -179,7 +197,9 @@ impl Attester {
 
     fn is_attestation_due(&self) -> bool {
         let progress = self.progress.lock();
-        progress.start_time.is_none() || progress.start.elapsed() >= ATTESTATION_INTERVAL
+        progress.start_time.is_none()
+            || progress.start.elapsed() >= ATTESTATION_INTERVAL
+            || progress.was_draining != self.is_draining()
     }
 
     /// Attests the end of the process, whose writer has stopped. Without a leader the end stays unverified.

@@ -151,9 +151,10 @@ impl AuditLog {
         self.copies.missing_chain_count.lock().filter(|_| *self.copies.are_heads_loaded.borrow())
     }
 
-    /// Returns how many chains this node has yet to hand over, if it is draining.
+    /// Returns how many chains this node has yet to hand over, if it is draining. Its own chain counts until it
+    /// has attested the drain.
     pub(crate) fn count_foreign_chains(&self) -> usize {
-        self.handover.list_pending_chains().len()
+        self.handover.list_pending_chains().len().max(self.attester.is_drain_unattested().into())
     }
 
     /// Gathers, verifies and returns the entries that `query` selects.

@@ -38,7 +38,7 @@ pub enum AuditError {
     #[error("cannot write the audit log: {0}")]
     Storage(String),
     /// No second node stored the entry, and the node requires that.
-    #[error("no second node has stored the audit entry, and http.min_audit_copies is 2")]
+    #[error("no second node has stored the audit entry, and this node is draining or its http.min_audit_copies is 2")]
     NoSecondCopy,
 }
 
@@ -112,14 +112,14 @@ impl OpenChain {
         result
     }
 
-    /// Writes the chain to its holders, and waits for two copies. Unless `requires_two_copies`, one suffices if no
+    /// Writes the chain to its holders, and waits for two copies. If `allows_single_copy`, one suffices if no
     /// second can be made. It need not be the local one, so a faulty disk on this node stops no investigation.
     /// `from` is the earliest time of the new entries. Returns the stored head.
     async fn store_copies(
         self: &Arc<Self>,
         copies: &Arc<Copies>,
         from: i64,
-        requires_two_copies: bool,
+        allows_single_copy: bool,
     ) -> Result<AuditHead, AuditError> {
         let (head, control) = (self.contents.lock().head.clone(), &copies.control);
         let mut holders = rank_holders(&control.get_state(), head.chain, head.node);
@@ -140,7 +140,7 @@ impl OpenChain {
         }
         let second_copy = writes.any(async |result| result.is_ok());
         if timeout(if has_live_peer { CALL_TIMEOUT } else { ISOLATED_TIMEOUT }, second_copy).await != Ok(true) {
-            if requires_two_copies {
+            if !allows_single_copy {
                 return Err(AuditError::NoSecondCopy);
             }
             copies.single_copy_file.add_span(SingleCopySpan { from, head: head.clone() }).await;
@@ -168,7 +168,7 @@ pub(super) async fn write_acts(
             append_entry(bytes, head, &key, time.unwrap_or(now), act);
             replies.push(reply);
         }
-        let result = chain.store_copies(&copies, from, attester.requires_two_copies).await;
+        let result = chain.store_copies(&copies, from, attester.allows_single_copy()).await;
         attester.finish_batch(result.as_ref().ok().cloned());
         for reply in replies {
             let _ = reply.send(result.clone().map(drop));
