@@ -45,6 +45,11 @@ build_workspace() {
   PATH="$binary_directory:$PATH"
 }
 
+# Prints how many tests of one check run at once: one for every four cores.
+count_workers() {
+  echo $((($(nproc) + 3) / 4))
+}
+
 # Usage: create_python_environment ARGUMENT_OF_PIP_INSTALL...
 # Activates a new virtual environment in $work_directory, which is removed when the script exits.
 # Without Python 3.11 or later, it returns $SKIPPED_STATUS.

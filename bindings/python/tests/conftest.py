@@ -153,3 +153,16 @@ def isolated_fleet(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[
 def fleet(cluster_directory: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
     with contextlib.closing(Fleet(tmp_path_factory.mktemp("fleet"), cluster_directory)) as fleet:
         yield fleet
+
+
+@pytest.fixture(scope="session")
+def ros_domain_id() -> Iterator[int]:
+    """A ROS domain that no other test process on this machine uses."""
+    with socket.socket(socket.AF_UNIX) as reservation:
+        for domain_id in range(1, 101):
+            with contextlib.suppress(OSError):
+                reservation.bind(f"\0cbb-test-ros-domain-{domain_id}")
+                break
+        else:
+            raise RuntimeError("ROS domains 1 to 100 are all reserved")
+        yield domain_id

@@ -44,9 +44,9 @@ BEST_EFFORT = QoSProfile(depth=10, reliability=ReliabilityPolicy.BEST_EFFORT)
 
 
 @pytest.fixture(autouse=True)
-def restrict_discovery(monkeypatch: pytest.MonkeyPatch) -> None:
+def restrict_discovery(monkeypatch: pytest.MonkeyPatch, ros_domain_id: int) -> None:
     monkeypatch.setenv("ROS_AUTOMATIC_DISCOVERY_RANGE", "LOCALHOST")
-    monkeypatch.setenv("ROS_DOMAIN_ID", str(1 + os.getpid() % 100))
+    monkeypatch.setenv("ROS_DOMAIN_ID", str(ros_domain_id))
     monkeypatch.setenv("AMENT_PREFIX_PATH", sys.prefix)
 
 

@@ -3,7 +3,7 @@
 use cbb_cluster::reserve_addresses;
 use tokio::process::Child;
 
-use crate::harness::{Workspace, acquire_cluster_permit, list_field, wait_until};
+use crate::harness::{Workspace, list_field, wait_until};
 
 fn format_node_options(workspace: &Workspace, name: &str) -> String {
     let [address, api_address, _] = reserve_addresses(&workspace.get_path("")).unwrap();
@@ -29,7 +29,6 @@ async fn wait_until_up(workspace: &Workspace, node_count: usize) {
 
 #[tokio::test]
 async fn builds_a_cluster_from_init_and_one_use_join_tokens() {
-    let _permit = acquire_cluster_permit().await;
     let workspace = Workspace::new();
     let init = format!("init {}", format_node_options(&workspace, "cluster"));
     workspace.run(&init).await.assert_success();

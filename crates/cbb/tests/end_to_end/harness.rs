@@ -4,21 +4,18 @@ use std::ffi::OsStr;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use cbb_cluster::{ClusterOptions, LocalCluster};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 /// The binary under test.
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_cbb");
 /// Ends a hung test; long enough for a loaded machine.
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
-const MAX_CONCURRENT_CLUSTERS: usize = 8;
 
 /// A finished command.
 #[derive(Debug)]
@@ -101,18 +98,11 @@ impl Workspace {
     }
 }
 
-/// Waits until few enough other tests run a cluster.
-pub async fn acquire_cluster_permit() -> SemaphorePermit<'static> {
-    static PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(MAX_CONCURRENT_CLUSTERS));
-    PERMITS.acquire().await.unwrap()
-}
-
 /// A [`Workspace`] with a running cluster in `cluster/` that has the site `plant`.
 /// Dropping it kills the nodes, prints their logs if the test failed, and fails the test if a node panicked.
 pub struct TestCluster {
     pub nodes: LocalCluster,
     workspace: Workspace,
-    _permit: SemaphorePermit<'static>,
 }
 
 impl TestCluster {
@@ -130,12 +120,11 @@ impl TestCluster {
 
     /// Like [`Self::start_with`], with any cluster files that `workspace` already has, and creates no site.
     pub async fn start_in(workspace: Workspace, node_count: usize, node_settings: &str) -> Self {
-        let permit = acquire_cluster_permit().await;
         let mut options = ClusterOptions::new(EXECUTABLE, workspace.get_path("cluster"));
         options.node_count = Some(node_count);
         options.node_settings = format!("worker_threads = 2\n{node_settings}").parse().unwrap();
         let nodes = LocalCluster::start(options).await.unwrap_or_else(|error| panic!("{error}"));
-        Self { nodes, workspace, _permit: permit }
+        Self { nodes, workspace }
     }
 }
 

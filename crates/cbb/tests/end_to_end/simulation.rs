@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use serde_json::Value;
 
-use crate::harness::{Output, TestCluster, Workspace, acquire_cluster_permit, list_field};
+use crate::harness::{Output, TestCluster, Workspace, list_field};
 
 const SMALL_FLEET: &str = r#"
 sites = [{ name = "north", robots = 12 }, { name = "south", robots = 6 }]
@@ -34,7 +34,7 @@ fn read_report(workspace: &Workspace, name: &str) -> Value {
 }
 
 async fn run_bench(text: &str) -> (Output, Value) {
-    let (_permit, workspace) = (acquire_cluster_permit().await, Workspace::new());
+    let workspace = Workspace::new();
     write_scenario(&workspace, text);
     std::fs::create_dir(workspace.get_path("data")).unwrap();
     let output = workspace.run("bench scenario.toml --data-dir data --report report.json").await;
@@ -45,7 +45,7 @@ async fn run_bench(text: &str) -> (Output, Value) {
 
 #[tokio::test]
 async fn demo_shows_the_true_order_and_leaves_a_bundle_that_verifies() {
-    let (_permit, workspace) = (acquire_cluster_permit().await, Workspace::new());
+    let workspace = Workspace::new();
     let stdout = workspace.run("demo --data-dir demo --exit").await.assert_success().stdout;
     let list_columns = |text: &str| Vec::from_iter(stdout.lines().filter_map(|line| line.find(text)).take(2));
     // In the first table, the left column has the cause first and the right column the reaction.
@@ -103,7 +103,7 @@ async fn bench_audits_every_event_of_a_storm_with_defects_and_a_power_loss() {
 
 /// Runs a file of `scenarios/` with `options`, and returns the report of its passed audit.
 async fn run_reference_scenario(name: &str, options: &str) -> Value {
-    let (_permit, workspace) = (acquire_cluster_permit().await, Workspace::new());
+    let workspace = Workspace::new();
     let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     std::os::unix::fs::symlink(directory, workspace.get_path("scenarios")).unwrap();
     let command_line = format!(

@@ -72,7 +72,10 @@ async fn cluster_restarts_with_one_node_gone_for_good() {
     workload.check_query(&cluster).await;
     // The third node has not attested its end.
     let audit = cluster.run("audit").await.assert_error(3, "node-3 was unreachable and then left the cluster");
-    assert!(audit.stdout.contains("node.declare_lost") && audit.stderr.matches("incomplete:").count() == 1, "{audit:?}");
+    assert!(
+        audit.stdout.contains("node.declare_lost") && audit.stderr.matches("incomplete:").count() == 1,
+        "{audit:?}"
+    );
 
     cluster.run("node remove node-3").await.assert_error(2, "join a new node first");
     cluster.nodes.add_node().await.unwrap();

@@ -99,7 +99,13 @@ impl Attester {
         requires_two_copies: bool,
         is_clock_confirmed: Box<dyn Fn() -> bool + Send + Sync>,
     ) -> Arc<Self> {
-        let progress = Progress { start: started_at, start_time: None, was_draining: false, batch_start: None, heads: BTreeMap::new() };
+        let progress = Progress {
+            start: started_at,
+            start_time: None,
+            was_draining: false,
+            batch_start: None,
+            heads: BTreeMap::new(),
+        };
         let attester = Arc::new(Self { copies, requires_two_copies, is_clock_confirmed, progress: progress.into() });
         let (statement_attester, last_attester) = (attester.clone(), attester.clone());
         attester.copies.mesh.register(move |_, GetStatement| {
@@ -177,7 +183,8 @@ impl Attester {
             commands.push(Command::Access(AccessCommand::AdvanceAuditHead(head)));
         }
         let (node, period) = (self.copies.control.get_node_id(), open_period.close(end_time));
-        commands.push(Command::AttestAudit { node, period: AttestedPeriod { is_last: is_last || is_draining, ..period } });
+        commands
+            .push(Command::AttestAudit { node, period: AttestedPeriod { is_last: is_last || is_draining, ..period } });
         let is_committed = self.copies.control.propose(Command::Atomic(commands)).await.is_ok();
         let mut progress = self.progress.lock();
         if is_committed && end >= progress.start {
