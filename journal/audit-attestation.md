@@ -33,6 +33,8 @@ already fetched the heads.
 - Two attestations join only if both clocks advanced alike. A machine that resumes from a memory snapshot thus leaves a hole.
 - A draining node refuses single copies, and the drain waits until it has attested that. The first version lacked this, and a node that was
   drained, switched off and removed gave exit status 3 for ever.
+- A process whose disk is full keeps an entry that only one peer has stored in memory, and sends it again until it is committed. The simulation
+  found that the first version lost such an entry with that peer's disk.
 - Attestations are in the control state, so a rollback of all nodes loses them with the entries, and the period becomes unverified by itself.
 
 ## Cost

@@ -81,7 +81,7 @@ pub struct AuditList {
     pub truncated: bool,
     /// Why entries may be missing: each names a chain without an intact copy, or unreachable nodes.
     pub problems: Vec<String>,
-    /// The periods that overlap the filter's times and are not attested, by node and then by time.
+    /// The periods that overlap the filter's times and are not attested, or whose chain has no intact copy.
     #[serde(default)]
     pub unverified: Vec<UnverifiedPeriodInfo>,
     /// The node that answered.

@@ -122,6 +122,8 @@ pub(super) struct Copies {
     directory: PathBuf,
     /// The heads of durable copies, until the control state has caught up with them.
     uncommitted_heads: Mutex<BTreeMap<Hash, AuditHead>>,
+    /// This process's chains that only one peer has stored, until they are committed. They stand in for the local copy.
+    unstored_chains: Mutex<BTreeMap<Hash, (AuditHead, Bytes)>>,
     pub(super) single_copy_file: SingleCopyFile,
     /// Whether `uncommitted_heads` includes the files that earlier processes left.
     pub(super) are_heads_loaded: watch::Sender<bool>,
@@ -149,6 +151,7 @@ impl Copies {
             archive,
             directory,
             uncommitted_heads: Mutex::default(),
+            unstored_chains: Mutex::default(),
             single_copy_file,
             are_heads_loaded: watch::Sender::new(false),
             replacement_lock: Default::default(),
@@ -164,7 +167,7 @@ impl Copies {
         let handler_copies = copies.clone();
         copies.mesh.register(move |_, ReadChain(chain)| {
             let copies = handler_copies.clone();
-            async move { copies.read_local_copy(chain).await }
+            async move { copies.read_own_bytes(chain).await }
         });
         copies
     }
@@ -226,6 +229,22 @@ impl Copies {
         bytes.into()
     }
 
+    /// Keeps the `bytes` of a chain up to `head` in memory, because the local disk has not stored them.
+    pub(super) fn keep_unstored_chain(&self, head: AuditHead, bytes: Bytes) {
+        self.note_durable_head(head.clone());
+        self.unstored_chains.lock().insert(head.chain, (head, bytes));
+    }
+
+    /// Like [`Self::read_local_copy`], but prefers the bytes of [`Self::keep_unstored_chain`].
+    pub(super) async fn read_own_bytes(&self, chain: Hash) -> Bytes {
+        let known_length = self.uncommitted_heads.lock().get(&chain).map(|head| head.byte_count);
+        let unstored_chain = self.unstored_chains.lock().get(&chain).cloned();
+        match unstored_chain.filter(|(head, _)| Some(head.byte_count) >= known_length) {
+            Some((_, bytes)) => bytes,
+            None => self.read_local_copy(chain).await,
+        }
+    }
+
     pub(super) async fn list_local_chains(&self) -> Vec<Hash> {
         let directory = self.directory.clone();
         let names = self.run_on_disk(move |file_system| file_system.list_directory(&directory)).await;
@@ -249,6 +268,7 @@ impl Copies {
     pub(super) fn list_uncommitted_heads(&self) -> Vec<AuditHead> {
         let (state, mut heads) = (self.control.get_state(), self.uncommitted_heads.lock());
         heads.retain(|_, head| !is_head_committed(&state, head));
+        self.unstored_chains.lock().retain(|chain, _| heads.contains_key(chain));
         heads.values().cloned().collect()
     }
 

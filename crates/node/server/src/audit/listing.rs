@@ -204,6 +204,8 @@ pub(super) async fn list_entries(
                 format_time(head.max_time),
                 verified.head.entry_count
             ));
+            let (from, to) = (format_time(head.min_time), format_time(head.max_time));
+            unverified.push(UnverifiedPeriodInfo { node: get_node_name(&state, head.node), from, to });
         }
         for (entry, hash) in verified.entries {
             if entry.act.action == GAP_ACTION {

@@ -77,7 +77,7 @@ pub(super) async fn replicate_head(copies: &Copies, head: &AuditHead) -> bool {
     let sync_copy = async |node| {
         let mut length = append(node, 0, Bytes::new()).await?;
         if length < head.byte_count {
-            let bytes = copies.read_local_copy(head.chain).await;
+            let bytes = copies.read_own_bytes(head.chain).await;
             length =
                 append(node, length, bytes.slice_ref(bytes.get(length as usize..head.byte_count as usize)?)).await?;
         }

@@ -81,6 +81,12 @@ impl OpenChain {
         AppendToChain { head: head.clone(), offset, bytes }
     }
 
+    /// Returns whether `node` has confirmed a copy up to `head`.
+    fn is_stored_on(&self, node: NodeId, head: &AuditHead) -> bool {
+        let length = self.copy_lengths.lock().get(&node).cloned();
+        length.is_some_and(|length| length.try_lock().is_ok_and(|length| *length >= head.byte_count))
+    }
+
     /// Sends `node` what it lacks, and succeeds if its copy then has `expected_length` bytes.
     async fn extend_copy(
         self: Arc<Self>,
@@ -142,6 +148,9 @@ impl OpenChain {
         if timeout(if has_live_peer { CALL_TIMEOUT } else { ISOLATED_TIMEOUT }, second_copy).await != Ok(true) {
             if !allows_single_copy {
                 return Err(AuditError::NoSecondCopy);
+            }
+            if !self.is_stored_on(head.node, &head) {
+                copies.keep_unstored_chain(head.clone(), self.build_request(0).bytes);
             }
             copies.single_copy_file.add_span(SingleCopySpan { from, head: head.clone() }).await;
         }
