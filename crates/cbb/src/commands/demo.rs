@@ -13,7 +13,7 @@ use cbb_api::{Client, Request};
 use cbb_cluster::{ClusterOptions, LocalCluster};
 use cbb_evidence::{DecodeOptions, Threads, TrustRoot, VerifiedBundle, VerifyError, verify_bundle};
 use cbb_fleet_simulator::{Incident, Warehouse};
-use cbb_witness::{Witness, WitnessDirectory, serve_witness};
+use cbb_witness::{Witness, WitnessDirectory, WitnessKind, serve_witness};
 use tokio::net::TcpListener;
 
 use crate::context::Context;
@@ -98,10 +98,14 @@ async fn run_demo(cluster: &LocalCluster, should_exit: bool) -> anyhow::Result<(
 /// Runs a witness until the process exits, and makes the trust root require it.
 async fn start_witness(cluster: &LocalCluster) -> anyhow::Result<()> {
     let (client, trust_root_path) = (cluster.client(), cluster.get_trust_root_path());
-    let directory = WitnessDirectory::create(&cluster.directory().join("witness"), WITNESS_NAME)?;
+    let directory = WitnessDirectory::create(
+        &cbb_platform::Platform::system(),
+        &cluster.directory().join("witness"),
+        WITNESS_NAME,
+    )?;
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let witness = WitnessInfo {
-        key: directory.get_signer().verifier_key().to_string(),
+        key: directory.get_signer().verifier_key().clone().with_leaf_reading(true).to_string(),
         url: format!("http://{}", listener.local_addr()?),
     };
     let _: LogStatus = client.post_json(LOG_PATH, &LogChange::AddWitness(witness)).await?;
@@ -109,7 +113,7 @@ async fn start_witness(cluster: &LocalCluster) -> anyhow::Result<()> {
     std::fs::write(&trust_root_path, &trust_root)
         .with_context(|| format!("cannot write {}", trust_root_path.display()))?;
     let log_keys = TrustRoot::from_json(&trust_root)?.log.log_keys;
-    tokio::spawn(serve_witness(listener, Witness::new(directory, log_keys)?));
+    tokio::spawn(serve_witness(listener, Witness::new(directory, log_keys, WitnessKind::ReadsLeaves)?));
     Ok(())
 }
 

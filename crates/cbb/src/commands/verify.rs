@@ -60,6 +60,8 @@ struct Document<'a> {
     report: Report,
     roster: &'a Option<RosterStatus>,
     ranges: &'a [RangeStatus],
+    witnesses: Vec<serde_json::Value>,
+    first_version: &'a Option<cbb_evidence::FirstVersionStatus>,
 }
 
 /// Runs the command.
@@ -126,6 +128,10 @@ fn create_document(bundle: &VerifiedBundle) -> Document<'_> {
         report: bundle.create_report(),
         roster: &bundle.roster,
         ranges: &bundle.ranges,
+        witnesses: (bundle.witnesses.iter())
+            .map(|key| serde_json::json!({"name": key.name(), "reads_leaves": key.reads_leaves()}))
+            .collect(),
+        first_version: &bundle.first_version,
     }
 }
 
@@ -175,6 +181,13 @@ pub fn print_report(bundle: &VerifiedBundle) -> io::Result<()> {
         ("Exported", format!("{} by {}", format_time(export.exported_at), export.exported_by)),
         ("Fleet", header.fleet.to_string()),
     ]);
+    fields.extend(bundle.witnesses.iter().map(|key| {
+        let kind = match key.reads_leaves() {
+            true => "reads the leaves",
+            false => "sees only checkpoints, and cannot detect history that is logged again",
+        };
+        ("Witness", format!("{}, which {kind}", key.name()))
+    }));
     for (label, value) in fields.iter().filter(|(_, value)| !value.is_empty()) {
         print_line(&format!("  {label:<16}{value}"))?;
     }

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::Context as _;
 use cbb_evidence::TrustRoot;
 use cbb_merkle::{LogPolicy, VerifierKey};
-use cbb_witness::{Witness, WitnessDirectory, serve_witness};
+use cbb_platform::Platform;
+use cbb_witness::{Witness, WitnessDirectory, WitnessKind, serve_witness};
 use tokio::net::TcpListener;
 
 use super::agent::listen_for_termination;
@@ -36,8 +37,11 @@ enum Command {
         /// Where the key and the state are kept
         #[arg(long, value_name = "DIR")]
         data_dir: PathBuf,
+        /// Print the plain C2SP key, with which no verifier requires that the witness reads the leaves
+        #[arg(long)]
+        plain: bool,
     },
-    /// Serve the C2SP witness protocol over HTTP
+    /// Cosign the log's checkpoints, and read its leaves to detect history that is logged again
     Serve {
         /// The directory of `cbb witness init`
         #[arg(long, value_name = "DIR")]
@@ -51,6 +55,9 @@ enum Command {
         /// The address to listen on; port 0 picks a free one
         #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7480")]
         listen: SocketAddr,
+        /// Only cosign checkpoints, and neither read nor store leaves; register the key of `init --plain`
+        #[arg(long)]
+        plain: bool,
     },
     /// List the checkpoints that were refused; exit 1 if there is any
     Reports {
@@ -63,12 +70,13 @@ enum Command {
 }
 
 pub async fn run(arguments: Arguments) -> CommandResult {
+    let platform = &Platform::system();
     match arguments.command {
-        Command::Init { name, data_dir } => {
-            let directory = WitnessDirectory::create(&data_dir, &name).map_err(BadInput::new)?;
-            print_line(directory.get_signer().verifier_key())?;
+        Command::Init { name, data_dir, plain } => {
+            let directory = WitnessDirectory::create(platform, &data_dir, &name).map_err(BadInput::new)?;
+            print_line(directory.get_signer().verifier_key().clone().with_leaf_reading(!plain))?;
         }
-        Command::Serve { data_dir, trust_roots, mut log_keys, listen } => {
+        Command::Serve { data_dir, trust_roots, mut log_keys, listen, plain } => {
             for path in trust_roots {
                 let trust_root = TrustRoot::from_json(read_text_file(&path)?.as_bytes());
                 log_keys.extend(
@@ -77,7 +85,12 @@ pub async fn run(arguments: Arguments) -> CommandResult {
             }
             let policy = LogPolicy { log_keys, ..LogPolicy::default() };
             policy.validate().map_err(BadInput::new)?;
-            let witness = Witness::new(WitnessDirectory::open(&data_dir).map_err(BadInput::new)?, policy.log_keys)?;
+            let kind = if plain { WitnessKind::CheckpointsOnly } else { WitnessKind::ReadsLeaves };
+            let witness = Witness::new(
+                WitnessDirectory::open(platform, &data_dir).map_err(BadInput::new)?,
+                policy.log_keys,
+                kind,
+            )?;
             let termination = listen_for_termination()?;
             let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
             print_line(format!("Listening on http://{}", listener.local_addr()?))?;
@@ -87,7 +100,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
             }
         }
         Command::Reports { data_dir, format } => {
-            let reports = WitnessDirectory::open(&data_dir).map_err(BadInput::new)?.list_reports()?;
+            let reports = WitnessDirectory::open(platform, &data_dir).map_err(BadInput::new)?.list_reports()?;
             match format {
                 ListFormat::Json => print_json(&serde_json::json!({ "reports": reports }))?,
                 ListFormat::Table if reports.is_empty() => print_line("No checkpoint has been refused.")?,

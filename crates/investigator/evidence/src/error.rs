@@ -90,4 +90,9 @@ pub enum VerifyError {
     /// The trust root requires witnesses, and a part of the bundle has too few.
     #[error("{subject} is not in a checkpoint that {threshold} trusted witnesses cosigned")]
     Unwitnessed { subject: String, threshold: usize },
+    /// The trust root requires witnesses that read the leaves, and too few confirm a part of the bundle.
+    #[error(
+        "{subject} is not confirmed as the first version that was logged, by {required_count} trusted witnesses that read the leaves"
+    )]
+    NotFirst { subject: String, is_roster: bool, required_count: usize },
 }

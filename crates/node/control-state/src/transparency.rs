@@ -206,7 +206,7 @@ impl LogSettings {
             LogSettingsChange::SetWitness(witness) => {
                 validate_length("witness URL", witness.url.len(), MAX_URL_BYTES)?;
                 let description = format!("set witness {}", witness.key);
-                self.witnesses.retain(|other| other.key != witness.key);
+                self.witnesses.retain(|other| !other.key.is_same_key(&witness.key));
                 self.witnesses.push(witness);
                 validate_length("witness list", self.witnesses.len(), MAX_WITNESSES)?;
                 self.witness_threshold = self.witness_threshold.max(1);

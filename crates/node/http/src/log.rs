@@ -64,7 +64,7 @@ async fn get_log_status(State(state): State<AppState>, principal: Principal) -> 
     describe_log(&state).await
 }
 
-/// Plain HTTP is accepted: requests carry no credential, and every answer is signed.
+/// Plain HTTP is accepted: checkpoints carry no credential, and every answer is signed. Leaves always travel over TLS.
 fn validate_url(text: &str) -> Result<String, HttpError> {
     match Url::parse(text) {
         Ok(url)
@@ -102,9 +102,12 @@ async fn change_log_settings(
             return Err(HttpError::invalid_input("interval_seconds must be at least 1"));
         }
         LogChange::EnableTimestamps { url, certificate, interval_seconds } => {
+            let authority = TimestampAuthority::from_pem(certificate).map_err(HttpError::invalid_input)?;
+            let time_s = state.node.platform.clock.get_wall_time() / cbb_format::NANOSECONDS_PER_SECOND;
+            authority.check_validity(time_s.max(0) as u64).map_err(HttpError::invalid_input)?;
             LogSettingsChange::SetTimestampService(Some(TimestampService {
                 url: validate_url(url)?,
-                authority: TimestampAuthority::from_pem(certificate).map_err(HttpError::invalid_input)?,
+                authority,
                 interval_seconds: *interval_seconds,
             }))
         }

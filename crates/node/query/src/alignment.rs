@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_evidence::{DecodedRobot, LogRange};
+use cbb_evidence::{DecodedRobot, FirstLeafEnds, LogRange};
 use cbb_format::{ChainId, RobotId, SequenceSet, StreamKey, Summary};
 use cbb_merkle::{LogProofs, RangeLeaf};
 use cbb_platform::WorkClass;
@@ -112,9 +112,15 @@ async fn align_runs(
 ) -> Result<Vec<RangeRequest>, QueryError> {
     let (session, header) = (loader.session, &loader.header.clone());
     let mut leaves = group_leaves(session, proofs);
+    let first_leaf_ends = FirstLeafEnds::new(proofs);
+    let extend_leaves = |(id, leaves): (&RobotId, &Vec<RangeLeaf>)| {
+        let extended = first_leaf_ends.extend_leaves(leaves);
+        (extended != *leaves && !loader.robots.get(id)?.is_incomplete_by_fork()).then_some((*id, extended))
+    };
+    let mut extended_leaves = BTreeMap::from_iter(leaves.iter().filter_map(extend_leaves));
     let needs = leaves.iter().filter_map(|(id, leaves)| {
         let mut chains: BTreeMap<ChainId, SequenceSet> = BTreeMap::new();
-        for range in loader.robots.get(id)?.list_leaf_remainders(header, leaves) {
+        for range in loader.robots.get(id)?.list_leaf_remainders(header, extended_leaves.get(id).unwrap_or(leaves)) {
             chains.entry(range.chain).or_default().insert(range.sequences);
         }
         let needs: Vec<_> =
@@ -126,9 +132,17 @@ async fn align_runs(
 
     let with_entries = loader.robots.extract_if(.., |_, robot| robot.get_entry_count() > 0);
     let jobs: Vec<_> = with_entries
-        .map(|(id, robot)| (id, robot, leaves.remove(&id).unwrap_or_default(), plans.remove(&id)))
+        .map(|(id, robot)| {
+            (id, robot, leaves.remove(&id).unwrap_or_default(), extended_leaves.remove(&id), plans.remove(&id))
+        })
         .collect();
-    let align = |(id, mut robot, leaves, plan): (RobotId, DecodedRobot, Vec<RangeLeaf>, _)| async move {
+    let align = |(id, mut robot, leaves, extended, plan): (
+        RobotId,
+        DecodedRobot,
+        Vec<RangeLeaf>,
+        Option<Vec<_>>,
+        _,
+    )| async move {
         let (remainders, tombstones) = match &plan {
             Some(plan) => session.fetcher.fetch_segments(plan).await.map(|it| (it.segments, it.tombstones))?,
             None => Default::default(),
@@ -138,7 +152,11 @@ async fn align_runs(
         }
         let header = header.clone();
         let job = move || {
-            let result = robot.align_with_log(&header, &leaves, remainders);
+            let mut result = robot.align_with_log(&header, extended.as_ref().unwrap_or(&leaves), remainders);
+            if extended.is_some() && result.is_ok() {
+                // The receipts must agree with the true leaves.
+                result = robot.align_with_log(&header, &leaves, Vec::new());
+            }
             let next_entries = robot.list_entries_after_unlogged_seals(&header, &leaves);
             let expired = Vec::from_iter(tombstones.iter().map(|record| {
                 let Summary { stream, range, .. } = record.get_summary();

@@ -252,6 +252,10 @@ async fn finish_export(
     proofs.merge(seal_proofs.proofs);
     session.timer.end_phase("seals");
     check_moves(&loader).await?;
+    // A witness knows a roster that this registry contradicts, as after a restore that has lost a robot.
+    if cbb_evidence::is_roster_contradicted(&proofs, &loader.header.selection) {
+        Arc::make_mut(&mut loader.header).is_registry_confirmed = false;
+    }
     let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
     answer.retain_needed_proofs(&mut proofs);
@@ -279,15 +283,19 @@ async fn finish_export(
             let mut attestations = log.ranges.iter().map(|range| &range.attestation).chain(rosters);
             attestations.all(|attestation| attestation.witnessed_before_ns.is_some())
         };
-        let is_log_behind = matches!(error, Some(VerifyError::Unwitnessed { .. }))
+        let is_log_behind = matches!(error, Some(VerifyError::Unwitnessed { .. } | VerifyError::NotFirst { .. }))
             && elapsed < timeout
             && sources.proofs.verify(&policy).is_ok_and(is_cosigned);
         let is_retryable = match error {
             Some(VerifyError::LogMismatch(_)) => true,
             _ if is_cut_off => false,
-            Some(VerifyError::Unwitnessed { .. }) => elapsed < COSIGNATURE_TIMEOUT || is_log_behind,
+            Some(VerifyError::Unwitnessed { .. } | VerifyError::NotFirst { .. }) => {
+                elapsed < COSIGNATURE_TIMEOUT || is_log_behind
+            }
             _ => false,
         };
+        // A roster that the witnesses could not read is replaced by a later one, which only a counted retry takes.
+        let is_log_behind = is_log_behind && !matches!(error, Some(VerifyError::NotFirst { is_roster: true, .. }));
         let (is_degraded, warning) = (error.is_some() && is_log_unavailable, error.map(|error| error.to_string()));
         (
             answer,

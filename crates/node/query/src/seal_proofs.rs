@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::Robot;
-use cbb_evidence::DecodedRobot;
+use cbb_evidence::{DecodedRobot, FirstLeafEnds};
 use cbb_format::{ChainId, RobotId, Seal, SequenceRange, StreamClass, StreamKey};
 use cbb_merkle::{LogProofs, RangeLeaf};
 use cbb_platform::WorkClass;
@@ -97,7 +97,8 @@ impl SealProofs {
                     proofs.merge(log.request_proofs(request).await);
                 }
             }
-            let mut leaves = group_leaves(&session, &proofs);
+            let (mut leaves, first_leaf_ends) = (group_leaves(&session, &proofs), FirstLeafEnds::new(&proofs));
+            leaves.values_mut().for_each(|leaves| *leaves = first_leaf_ends.extend_leaves(leaves));
             let find_leaf_end = |range: &RangeRequest| {
                 let sequence = range.sequences.first;
                 let covering = leaves

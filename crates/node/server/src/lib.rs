@@ -22,6 +22,7 @@ pub mod status;
 mod trust_root;
 mod webhook;
 
+pub use attestation_client::InjectedHttpClient;
 pub use credentials::create_node_credential;
 pub use identity::{IdentityFile, NodeIdentity};
 pub use node::{Node, StartError};

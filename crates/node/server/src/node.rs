@@ -136,7 +136,10 @@ impl Node {
             control.clone(),
             store.clone(),
             replica.clone(),
-            Arc::new(AttestationClient::default()),
+            config
+                .injected_attestation_client
+                .clone()
+                .map_or_else(|| Arc::new(AttestationClient::default()) as _, |it| it.0),
         );
         let query_options = config.query.to_options(data_directory, config.memory_mib);
         cbb_spill::set_limits(query_options.get_spill_limits());

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::{AttestationKind, Command, ControlState, TimestampService, TransparencyCommand, Witness};
-use cbb_format::{Finding, FindingKind};
+use cbb_format::{Finding, FindingKind, PublicKey};
 use cbb_merkle::witness::{ADD_CHECKPOINT_PATH, AddCheckpoint};
 use cbb_merkle::{Note, NoteSignature, build_timestamp_request, extract_timestamp_token};
 use futures::StreamExt;
@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::cosignatures::AttestedCheckpoint;
 use crate::log_reader::{LogReader, sign_head};
 use crate::outages::TIMESTAMP_AUTHORITY;
+use crate::readings::Feeds;
 
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long other witnesses may still answer after the threshold is met.
@@ -33,6 +34,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const QUOTED_CHARACTER_COUNT: usize = 200;
 const MAX_TOKEN_BYTES: usize = 64 << 10;
+/// The limit of [`HttpClient::post_confidential`].
+pub const MAX_CONFIDENTIAL_RESPONSE_BYTES: usize = cbb_merkle::reading::MAX_MESSAGE_BYTES;
 
 /// The answer of a server outside the cluster.
 #[derive(Debug, Clone)]
@@ -43,11 +46,26 @@ pub struct HttpResponse {
     pub body: Vec<u8>,
 }
 
+impl HttpResponse {
+    /// Returns the body of a success, and otherwise the status and the start of the body.
+    pub(crate) fn into_body(self) -> Result<Vec<u8>, String> {
+        if self.status == 200 { Ok(self.body) } else { Err(self.describe_failure()) }
+    }
+
+    fn describe_failure(&self) -> String {
+        let text = String::from_utf8_lossy(&self.body);
+        format!("status {}: {:?}", self.status, text.chars().take(QUOTED_CHARACTER_COUNT).collect::<String>())
+    }
+}
+
 /// Sends requests to witnesses and timestamp authorities.
 #[async_trait::async_trait]
 pub trait HttpClient: Send + Sync {
     /// Posts `body`, with a timeout and a limit on the response's size. The error names the cause.
     async fn post_bytes(&self, url: &str, content_type: &str, body: Vec<u8>) -> Result<HttpResponse, String>;
+
+    /// Posts `body` over TLS. For an `http` URL, the server on that port must present `server_key`.
+    async fn post_confidential(&self, url: &str, server_key: PublicKey, body: Vec<u8>) -> Result<HttpResponse, String>;
 }
 
 pub(crate) fn start(context: &Arc<Context>) {
@@ -77,19 +95,20 @@ struct Attester {
 impl Attester {
     async fn run(self) {
         let control = &self.context.control;
-        let (mut states, mut failure_count) = (control.subscribe(), 0);
+        let (mut states, mut failure_count, mut feeds) = (control.subscribe(), 0, Feeds::default());
         loop {
             let work = async { states.wait_for(|state| self.has_work(state)).await.map(|state| state.clone()) };
             let state = tokio::select! {
                 biased;
                 state = work => state,
-                () = self.wait_for_absent_witness(), if self.kind == AttestationKind::Cosignatures => continue,
+                () = self.wait_for_absent_witness(&mut feeds), if self.kind == AttestationKind::Cosignatures => continue,
             };
             let Ok(state) = state else { return };
             let service = state.transparency.settings.timestamp_service.clone();
             let delay = if control.is_leader() {
-                self.attest_head(state, failure_count).await
+                self.attest_head(state, failure_count, &mut feeds).await
             } else {
+                feeds = Feeds::default();
                 *self.context.witness_outage_start.lock() = None;
                 self.context.outages.clear();
                 Ok(RETRY_DELAY)
@@ -108,7 +127,7 @@ impl Attester {
     /// Waits until a witness that missed the latest checkpoint answers, and then has the log extended.
     /// An idle log would otherwise never record a cosignature of that witness over its last entries.
     /// The others are asked too, so that an idle cluster notices a dead witness, or its own rollback.
-    async fn wait_for_absent_witness(&self) {
+    async fn wait_for_absent_witness(&self, feeds: &mut Feeds) {
         let context = &self.context;
         loop {
             sleep(IDLE_TIMEOUT).await;
@@ -116,12 +135,18 @@ impl Attester {
             let witnesses = &state.transparency.settings.witnesses;
             if !context.control.is_leader() || witnesses.is_empty() {
                 context.outages.clear();
+                *feeds = Feeds::default();
                 continue;
             }
             let (latest, note) = (context.read_latest_cosigned(&state).await.ok().flatten(), sign_head(&state));
             let mut requests = FuturesUnordered::new();
             for witness in witnesses {
-                let is_absent = latest.as_ref().is_some_and(|(_, latest)| !latest.is_cosigned_by(&witness.key));
+                let is_absent = latest.as_ref().is_some_and(|(size, latest)| {
+                    // A new leader has no task for the entries that its predecessor left unread.
+                    let read_size = latest.readings.get(&witness.key.format_signer()).map(|reading| reading.size);
+                    let is_stopped = read_size < Some(*size) && witness.key.reads_leaves() && !feeds.has_task(witness);
+                    is_stopped || !latest.is_cosigned_by(&witness.key)
+                });
                 let request = timeout(WITNESS_TIMEOUT, self.ask_witness(&state, witness, &note));
                 requests.push(async move { matches!(request.await, Ok(Some(_))) && is_absent });
             }
@@ -145,7 +170,12 @@ impl Attester {
     }
 
     /// Attests the head of `state`, and returns the delay until the next attempt.
-    async fn attest_head(&self, state: Arc<ControlState>, failure_count: usize) -> Result<Duration, LogError> {
+    async fn attest_head(
+        &self,
+        state: Arc<ControlState>,
+        failure_count: usize,
+        feeds: &mut Feeds,
+    ) -> Result<Duration, LogError> {
         let (context, log, note) = (&self.context, &state.transparency, sign_head(&state));
         let (attested, delay) = match (self.kind, &log.settings.timestamp_service) {
             (AttestationKind::Timestamp, Some(service)) => {
@@ -155,18 +185,21 @@ impl Attester {
                     .await
                     .inspect(|_| context.outages.note_attestation(TIMESTAMP_AUTHORITY))
                     .map_err(|cause| self.note_failure(TIMESTAMP_AUTHORITY, &cause));
-                let (note, absent_witnesses) = (note.to_string(), BTreeMap::new());
-                let attested = token.ok().map(|token| AttestedCheckpoint { note, token, absent_witnesses });
+                let (note, absent_witnesses, readings) = (note.to_string(), BTreeMap::new(), BTreeMap::new());
+                let attested = token.ok().map(|token| AttestedCheckpoint { note, token, absent_witnesses, readings });
                 (attested, Duration::from_secs(service.interval_seconds.into()))
             }
             _ => {
                 let mut absent_witnesses = context.read_signed_sizes(&state).await?;
-                let started_at = Instant::now();
-                let attested = self.collect_cosignatures(&state, note).await.map(|note| {
+                let (readings, started_at) = (context.read_latest_readings(&state).await?, Instant::now());
+                let mut attested = None;
+                if let Some(note) = self.collect_cosignatures(&state, note).await {
                     absent_witnesses
                         .retain(|signer, _| note.signatures.iter().all(|line| line.format_signer() != *signer));
-                    AttestedCheckpoint { note: note.to_string(), token: Vec::new(), absent_witnesses }
-                });
+                    let readings = feeds.collect_readings(context, &state, &note, readings).await;
+                    let (note, token) = (note.to_string(), Vec::new());
+                    attested = Some(AttestedCheckpoint { note, token, absent_witnesses, readings });
+                }
                 let mut outage_start = context.witness_outage_start.lock();
                 *outage_start = attested.is_none().then(|| outage_start.unwrap_or(started_at));
                 let delay = if attested.is_some() { Duration::ZERO } else { RETRY_DELAY };
@@ -277,12 +310,7 @@ impl Attester {
                 (409 | 422, witness_size) => {
                     return Err(self.report_refusal(witness, witness_size.unwrap_or(old_size), &request).await);
                 }
-                (status, _) => {
-                    return Err(format!(
-                        "status {status}: {:?}",
-                        text.chars().take(QUOTED_CHARACTER_COUNT).collect::<String>()
-                    ));
-                }
+                _ => return Err(response.describe_failure()),
             }
         }
         Err("another node is submitting checkpoints".to_owned())

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::{AttestationKind, ControlState, History};
-use cbb_merkle::{Note, NoteSignature, VerifierKey};
+use cbb_merkle::{Note, NoteSignature, SignedStatement, VerifierKey};
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -31,11 +31,23 @@ pub(crate) struct AttestedCheckpoint {
     /// after an unreadable record that record's size.
     /// The key is [`NoteSignature::format_signer`], or only the name in the records of earlier releases.
     pub absent_witnesses: BTreeMap<String, u64>,
+    /// For each witness that reads or has read the leaves, under the same key: how far it has come.
+    pub readings: BTreeMap<String, Reading>,
+}
+
+/// One witness's progress in reading the leaves.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    /// The index of the first entry that the witness has yet to read. It never decreases along a history.
+    pub size: u64,
+    pub baseline: SignedStatement,
+    /// The statements about the entries from the previous record's `size` on, in ascending order of log index.
+    pub statements: Vec<(u64, SignedStatement)>,
 }
 
 impl RecordBody for AttestedCheckpoint {
-    const EVENT_TYPE: &'static str = "cbb.log.attestation.v2";
-    const PREVIOUS_EVENT_TYPE: Option<&'static str> = Some("cbb.log.attestation.v1");
+    const EVENT_TYPE: &'static str = "cbb.log.attestation.v3";
+    const PREVIOUS_EVENT_TYPES: &'static [&'static str] = &["cbb.log.attestation.v1", "cbb.log.attestation.v2"];
 }
 
 impl AttestedCheckpoint {
@@ -131,6 +143,27 @@ impl Context {
         Ok(signers.filter_map(|signer| Some((signer, link?.log_position))).collect())
     }
 
+    /// Returns the readings of the latest record, without their statements.
+    pub async fn read_latest_readings(&self, state: &ControlState) -> Result<BTreeMap<String, Reading>, LogError> {
+        let latest = self.read_latest_cosigned(state).await?;
+        let copy_reading = |(signer, Reading { size, baseline, .. }): (&String, &Reading)| {
+            (signer.clone(), Reading { size: *size, baseline: baseline.clone(), statements: Vec::new() })
+        };
+        Ok(latest.iter().flat_map(|(_, record)| &record.readings).map(copy_reading).collect())
+    }
+
+    /// Returns whether enough of the witnesses that read the leaves have passed entry `index`, or that cannot be known.
+    async fn is_entry_read(&self, state: &ControlState, index: Option<u64>) -> bool {
+        let policy = state.transparency.settings.build_policy();
+        if policy.count_required_readers() == 0 {
+            return true;
+        }
+        let Ok(readings) = self.read_latest_readings(state).await else { return true };
+        let readers = policy.witnesses.iter().filter(|key| key.reads_leaves());
+        let sizes = readers.filter_map(|key| readings.get(&key.format_signer())).map(|reading| reading.size);
+        sizes.filter(|&size| index < Some(size)).count() >= policy.count_required_readers()
+    }
+
     /// Returns the checkpoints after `first` that a trust root with other witnesses or another threshold
     /// needs: the next one of each witness that missed `first`, and the latest if no other has all its signers.
     pub async fn list_later_checkpoints(
@@ -162,7 +195,9 @@ impl Context {
         mut size: u64,
     ) -> Result<Option<SizedCheckpoint>, LogError> {
         loop {
-            let found = self.find_next_signed_size(history, witness, size).await?;
+            let has_signed =
+                |own_size, it: &AttestedCheckpoint| it.list_signed_sizes(own_size).get(witness) > Some(&size);
+            let found = self.find_next_record(history, size, has_signed).await?;
             match found.as_ref().and_then(|(_, record)| record.absent_witnesses.get(witness)) {
                 // That record only assumed a cosignature of its unreadable predecessor.
                 Some(&assumed_size) if assumed_size > size => size = assumed_size,
@@ -171,17 +206,18 @@ impl Context {
         }
     }
 
-    /// Returns the first record of `history` whose signed size of `witness` exceeds `size`.
-    async fn find_next_signed_size(
+    /// Returns the first record of `history` that is larger than `size` and satisfies the monotone `predicate`,
+    /// which gets the record's size too.
+    pub async fn find_next_record(
         &self,
         history: &History,
-        witness: &str,
         size: u64,
+        predicate: impl Fn(u64, &AttestedCheckpoint) -> bool,
     ) -> Result<Option<SizedCheckpoint>, LogError> {
         let (mut links, mut searched_size, mut found) = (history.get_links().to_vec(), size, None);
         while let Some(link) = links.iter().copied().find(|link| link.log_position > searched_size) {
             let record = self.read_record::<AttestedCheckpoint>(link.address).await?;
-            if record.list_signed_sizes(link.log_position).get(witness) > Some(&size) {
+            if predicate(link.log_position, &record) {
                 links = record.history.get_links().to_vec();
                 found = Some((link.log_position, record));
             } else {
@@ -191,7 +227,7 @@ impl Context {
         Ok(found)
     }
 
-    /// Waits until entry `index` is cosigned, the witnesses are known to fail, or `deadline`.
+    /// Waits until entry `index` is cosigned and read, the witnesses are known to fail, or `deadline`.
     pub async fn wait_until_cosigned(&self, index: Option<u64>, deadline: Instant) {
         let is_cosigned = |state: &Arc<ControlState>| {
             let log = &state.transparency;
@@ -203,9 +239,16 @@ impl Context {
             self.mesh.call(leader, &GetWitnessOutage, OUTAGE_POLL_INTERVAL).await.ok()?
         };
         let mut states = self.control.subscribe();
+        let wait_until_read = async {
+            while let Ok(state) = states.wait_for(is_cosigned).await.map(|state| state.clone()) {
+                if self.is_entry_read(&state, index).await || states.changed().await.is_err() {
+                    break;
+                }
+            }
+        };
         tokio::select! {
             biased;
-            _ = timeout_at(deadline, states.wait_for(is_cosigned)) => {}
+            _ = timeout_at(deadline, wait_until_read) => {}
             () = wait_for_witness_outage(get_outage) => {}
         }
     }

@@ -4,6 +4,7 @@
 //!   (`tree_builder`).
 //! - The Raft leader appends the roots, the findings, the registry's changes and the sites' rosters
 //!   to one log (`sequencer`), and has its checkpoints cosigned and timestamped (`attestation`).
+//! - The leader gives the entries and their leaves to the witnesses that read those (`readings`).
 //! - Any node assembles the proofs for a bundle (`prover`).
 //!
 //! Each step first saves a record as replicated shard data, and then links it from the control
@@ -13,10 +14,12 @@
 mod attestation;
 mod context;
 mod cosignatures;
+mod entry_batches;
 mod error;
 mod log_reader;
 mod outages;
 mod prover;
+mod readings;
 mod records;
 mod relog;
 mod resumption;
@@ -24,10 +27,11 @@ mod rosters;
 mod search;
 mod sequencer;
 mod shard_tree;
+mod statements;
 mod transparency;
 mod tree_builder;
 
-pub use attestation::{HttpClient, HttpResponse};
+pub use attestation::{HttpClient, HttpResponse, MAX_CONFIDENTIAL_RESPONSE_BYTES};
 pub use context::Stats;
 pub use cosignatures::COSIGNATURE_TIMEOUT;
 pub use error::LogError;

@@ -9,8 +9,6 @@ use cbb_format::ShardId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::LogError;
-
 /// The party name of the timestamp authority. A witness's name has no space.
 pub(crate) const TIMESTAMP_AUTHORITY: &str = "the timestamp authority";
 /// A party may give errors for this long, as while it restarts, before it counts as failing.
@@ -60,9 +58,11 @@ impl Outages {
     }
 }
 
-/// A task without which the log does not grow.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// A task without which the log does not grow, or proves nothing new.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum LogTask {
+    /// Gives the leaves to the witness of this name.
+    Reading(String),
     Sequencer,
     TreeBuilder(ShardId),
 }
@@ -72,25 +72,25 @@ pub(crate) enum LogTask {
 pub(crate) struct TaskFailures(Mutex<BTreeMap<LogTask, (Instant, String)>>);
 
 impl TaskFailures {
-    pub fn note_result<T>(&self, task: LogTask, result: &Result<T, LogError>) {
-        let Err(error) = result else { return self.clear_task(task) };
+    pub fn note_result<T>(&self, task: LogTask, result: &Result<T, impl ToString>) {
+        let Err(error) = result else { return self.clear_task(&task) };
         self.0.lock().entry(task).or_insert_with(|| (Instant::now(), String::new())).1 = error.to_string();
     }
 
-    pub fn clear_task(&self, task: LogTask) {
-        self.0.lock().remove(&task);
+    pub fn clear_task(&self, task: &LogTask) {
+        self.0.lock().remove(task);
     }
 
     /// Describes each task that has failed for longer than an election takes.
     pub fn list_failures(&self) -> Vec<String> {
         let describe = |(task, (since, cause)): (&LogTask, &(Instant, String))| {
-            let scope = match task {
-                LogTask::Sequencer => String::new(),
-                LogTask::TreeBuilder(shard) => format!(" of shard {shard}"),
+            let subject = match task {
+                LogTask::Reading(name) => format!("witness {name} has read no leaves"),
+                LogTask::Sequencer => "the transparency log has stopped".to_owned(),
+                LogTask::TreeBuilder(shard) => format!("the transparency log of shard {shard} has stopped"),
             };
-            (since.elapsed() > ERROR_GRACE_PERIOD).then(|| {
-                format!("the transparency log{scope} has stopped for {} s: {cause}", since.elapsed().as_secs())
-            })
+            (since.elapsed() > ERROR_GRACE_PERIOD)
+                .then(|| format!("{subject} for {} s: {cause}", since.elapsed().as_secs()))
         };
         self.0.lock().iter().filter_map(describe).collect()
     }
@@ -99,18 +99,19 @@ impl TaskFailures {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::LogError;
 
     #[tokio::test(start_paused = true)]
     async fn task_is_reported_only_while_it_keeps_failing() {
         let (failures, task) = (TaskFailures::default(), LogTask::TreeBuilder(ShardId(7)));
         let failure = Err::<(), _>(LogError::Corrupt("a test".to_owned()));
-        failures.note_result(task, &failure);
+        failures.note_result(task.clone(), &failure);
         assert_eq!(failures.list_failures(), [""; 0]);
         tokio::time::advance(Duration::from_secs(6)).await;
-        failures.note_result(task, &failure);
+        failures.note_result(task.clone(), &failure);
         let expected = "the transparency log of shard 7 has stopped for 6 s: the transparency log is corrupt: a test";
         assert_eq!(failures.list_failures(), [expected]);
-        failures.note_result(task, &Ok(()));
+        failures.note_result(task, &Ok::<_, LogError>(()));
         assert_eq!(failures.list_failures(), [""; 0]);
     }
 }

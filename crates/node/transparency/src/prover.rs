@@ -237,8 +237,10 @@ impl Context {
                 assembler.get_checkpoint(size).rosters.push(RosterProof { path, ..proof.clone() });
             }
         }
-        let proofs = assembler.finish().await?;
-        self.request_relog(&state, logged, &proofs).await;
+        let cosigned_state = assembler.reader.state.clone();
+        let mut proofs = assembler.finish().await?;
+        let unread_trees = self.add_statements(&cosigned_state, &mut proofs).await?;
+        self.request_relog(&state, logged, &proofs, &unread_trees).await;
         Ok(proofs)
     }
 
@@ -411,7 +413,11 @@ async fn find_roster(reader: &mut LogReader<'_>, request: &ProofRequest) -> Resu
     open_roster(reader.context, &latest_round, site).await
 }
 
-async fn open_roster(context: &Context, round: &Round, SiteId(site): SiteId) -> Result<Option<RosterProof>, LogError> {
+pub(crate) async fn open_roster(
+    context: &Context,
+    round: &Round,
+    SiteId(site): SiteId,
+) -> Result<Option<RosterProof>, LogError> {
     let commitment = (round.start.get_size()..).zip(&round.entries).find_map(|(log_index, entry)| match entry {
         LogEntry::Roster(commitment) if commitment.site == site => Some((log_index, *commitment)),
         _ => None,

@@ -39,8 +39,8 @@ struct FragmentList {
 pub(crate) trait RecordBody: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The entry's type, which also names the version of the encoding.
     const EVENT_TYPE: &'static str;
-    /// The type of an earlier encoding, which lacks up to two last fields. Each is a map, a list or a number.
-    const PREVIOUS_EVENT_TYPE: Option<&'static str> = None;
+    /// The types of earlier encodings, which lack up to three last fields. Each is a map, a list or a number.
+    const PREVIOUS_EVENT_TYPES: &'static [&'static str] = &[];
 }
 
 /// A record, with the history that precedes it.
@@ -111,7 +111,7 @@ pub(crate) fn decode_entry(
 pub(crate) fn decode_payload<T: RecordBody>(event_type: &str, payload: &[u8]) -> Result<(Record<T>, u64), String> {
     let record = match event_type {
         _ if event_type == T::EVENT_TYPE => postcard::from_bytes(payload),
-        _ if Some(event_type) == T::PREVIOUS_EVENT_TYPE => postcard::from_bytes(&[payload, &[0, 0]].concat()),
+        _ if T::PREVIOUS_EVENT_TYPES.contains(&event_type) => postcard::from_bytes(&[payload, &[0; 3]].concat()),
         _ => return Err(format!("the entry has the type {event_type:?}")),
     };
     Ok((record.map_err(|error| error.to_string())?, payload.len() as u64))

@@ -1,12 +1,12 @@
 //! Has ranges logged again that a shard's trees list as logged, but of which an export finds no proof.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::ControlState;
 use cbb_format::{SequenceRange, SequenceSet, ShardId, StreamKey};
-use cbb_merkle::LogProofs;
+use cbb_merkle::{Hash, LogProofs};
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -40,10 +40,20 @@ pub(crate) fn start(context: &Arc<Context>) {
 }
 
 impl Context {
-    /// Requests new leaves for the part of `logged` that `proofs` lack. If a request fails, the next export repeats it.
-    pub async fn request_relog(&self, state: &ControlState, logged: Vec<(StreamKey, SequenceSet)>, proofs: &LogProofs) {
+    /// Requests new leaves for the part of `logged` that `proofs` lack, or have only in `unread_trees`.
+    /// If a request fails, the next export repeats it.
+    pub async fn request_relog(
+        &self,
+        state: &ControlState,
+        logged: Vec<(StreamKey, SequenceSet)>,
+        proofs: &LogProofs,
+        unread_trees: &BTreeSet<Hash>,
+    ) {
         let mut proven = BTreeMap::<_, SequenceSet>::new();
-        for leaf in proofs.iter_leaves() {
+        let shards = proofs.checkpoints.iter().flat_map(|checkpoint| &checkpoint.shards);
+        let shards =
+            shards.filter(|shard| unread_trees.is_empty() || !unread_trees.contains(&shard.compute_leaf_hash()));
+        for leaf in shards.flat_map(|shard| &shard.leaves).map(|proof| &proof.leaf) {
             let sequences = SequenceRange::new(leaf.first_sequence, leaf.last_sequence);
             proven.entry((leaf.chain, leaf.class)).or_default().insert(sequences);
         }

@@ -76,7 +76,9 @@ fn classify_record(segment: bytes::Bytes, address: RecordAddress) -> Option<Hist
     let (event_type, payload) = decode_entry(segment, address).ok()?;
     Some(match event_type.as_str() {
         Round::EVENT_TYPE => HistoryKind::Rounds,
-        ShardTree::EVENT_TYPE => HistoryKind::Trees(address.shard),
+        name if name == ShardTree::EVENT_TYPE || ShardTree::PREVIOUS_EVENT_TYPES.contains(&name) => {
+            HistoryKind::Trees(address.shard)
+        }
         other if decode_payload::<AttestedCheckpoint>(other, &payload).ok()?.0.token.is_empty() => {
             HistoryKind::Cosignatures
         }

@@ -101,7 +101,7 @@ pub(crate) fn start(context: &Arc<Context>) {
             if !context.control.is_leader() {
                 // Releases the state that it compares against.
                 sequencer = Sequencer::default();
-                context.task_failures.clear_task(LogTask::Sequencer);
+                context.task_failures.clear_task(&LogTask::Sequencer);
             } else if let Some(shard) = context.choose_log_shard(failure_count) {
                 let result = append_round(&context, shard, &mut sequencer).await;
                 context.task_failures.note_result(LogTask::Sequencer, &result);

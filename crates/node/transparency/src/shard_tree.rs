@@ -4,7 +4,10 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use cbb_format::limits::MAX_LEAF_SPAN_NS;
-use cbb_format::{ChainId, NameHash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Summary, SummaryFlags};
+use cbb_format::{
+    AnchorSummary, ChainId, NANOSECONDS_PER_SECOND, NameHash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey,
+    Summary, SummaryFlags,
+};
 use cbb_merkle::merkle::MerkleTree;
 use cbb_merkle::{Hash, RangeLeaf, ShardRoot};
 use serde::{Deserialize, Serialize};
@@ -22,6 +25,9 @@ pub(crate) struct StreamLeaf {
     /// Until [`ShardTree::new`] takes it: this leaf's element of [`ShardTree::seals`].
     #[serde(skip)]
     pub seal: Bytes,
+    /// Until then too: this leaf's element of [`ShardTree::beacon_times_s`].
+    #[serde(skip)]
+    pub beacon_time_s: u32,
 }
 
 /// One stream's part of a tree.
@@ -103,20 +109,23 @@ pub(crate) struct ShardTree {
     pub seals: Vec<Bytes>,
     /// The number of the latest tree, up to this one, that logged ranges again because their proofs were lost, or 0.
     pub last_relog_number: u64,
+    /// For each leaf, its [`cbb_merkle::reading::DatedLeaf::beacon_time_s`].
+    pub beacon_times_s: Vec<u32>,
     #[serde(skip)]
     tree: OnceLock<MerkleTree>,
 }
 
 impl RecordBody for ShardTree {
-    const EVENT_TYPE: &'static str = "cbb.log.tree.v2";
-    const PREVIOUS_EVENT_TYPE: Option<&'static str> = Some("cbb.log.tree.v1");
+    const EVENT_TYPE: &'static str = "cbb.log.tree.v3";
+    const PREVIOUS_EVENT_TYPES: &'static [&'static str] = &["cbb.log.tree.v1", "cbb.log.tree.v2"];
 }
 
 impl ShardTree {
     pub fn new(shard: ShardId, time_ns: i64, last_relog_number: u64, mut streams: Vec<StreamLeaves>) -> Self {
         let seals =
             streams.iter_mut().flat_map(|row| &mut row.leaves).map(|leaf| std::mem::take(&mut leaf.seal)).collect();
-        Self { shard, time_ns, streams, seals, last_relog_number, tree: OnceLock::new() }
+        let beacon_times_s = streams.iter().flat_map(|row| &row.leaves).map(|leaf| leaf.beacon_time_s).collect();
+        Self { shard, time_ns, streams, seals, last_relog_number, beacon_times_s, tree: OnceLock::new() }
     }
 
     /// Returns the Merkle tree, which is built on first use.
@@ -148,6 +157,7 @@ impl ShardTree {
 pub(crate) fn merge_segments(summaries: &[Summary], held: &BranchLevels) -> Vec<StreamLeaf> {
     let mut leaves: Vec<StreamLeaf> = Vec::new();
     let mut open_leaf: Option<(&Summary, &Summary)> = None;
+    let get_beacon_time = |anchor: &AnchorSummary| (anchor.proven_earliest / NANOSECONDS_PER_SECOND).try_into().ok();
     for summary in summaries {
         let continued_leaf = open_leaf.filter(|(first, last)| {
             last.range.is_continued_by(&summary.range)
@@ -164,9 +174,11 @@ pub(crate) fn merge_segments(summaries: &[Summary], held: &BranchLevels) -> Vec<
             first_received_ns: summary.received_at,
             last_received_ns: summary.received_at,
             seal: Bytes::new(),
+            beacon_time_s: summary.anchors.iter().filter_map(get_beacon_time).max().unwrap_or(0),
         };
         if let Some(earlier) = leaves.pop_if(|_| continued_leaf.is_some()) {
             leaf.sequences.first = earlier.sequences.first;
+            leaf.beacon_time_s = leaf.beacon_time_s.max(earlier.beacon_time_s);
             leaf.first_received_ns = leaf.first_received_ns.min(earlier.first_received_ns);
             leaf.last_received_ns = leaf.last_received_ns.max(earlier.last_received_ns);
         }

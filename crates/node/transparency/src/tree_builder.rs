@@ -108,7 +108,7 @@ impl TreeBuilder {
             }
             self.context.replica.yield_to_live_segments().await;
         }
-        self.context.task_failures.clear_task(LogTask::TreeBuilder(self.shard));
+        self.context.task_failures.clear_task(&LogTask::TreeBuilder(self.shard));
         self.context.unlogged_counts.lock().remove(&self.shard);
     }
 
@@ -363,6 +363,8 @@ async fn bind_seals(
                     sequences,
                     last_hash: seal.body.hash.0,
                     seal: Default::default(),
+                    // The beacon can be in the later part.
+                    beacon_time_s: 0,
                     ..leaves[index]
                 });
                 index = leaves.len() - 1;

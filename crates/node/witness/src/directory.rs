@@ -1,17 +1,20 @@
-//! A witness's files: its key, the latest checkpoint of each log, and its reports.
+//! A witness's files: its key, the latest checkpoint of each log, its reports, and what it has read.
 
-use std::fs::{DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::collections::BTreeMap;
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use cbb_crypto::sha256;
 use cbb_merkle::{KeyKind, Note, NoteError, NoteSigner};
-use cbb_platform::Platform;
+use cbb_platform::{File, OpenMode, Platform};
 use serde::{Deserialize, Serialize};
 
 const KEY_FILE: &str = "key.json";
 const CHECKPOINT_DIRECTORY: &str = "checkpoints";
+const HISTORY_DIRECTORY: &str = "histories";
+const BASELINE_FILE: &str = "baseline.json";
+const LOCK_FILE: &str = "lock";
 const REPORT_DIRECTORY: &str = "reports";
 /// Anybody can replay signed checkpoints, so each kind of report has its own limit.
 const MAX_REPORTS_PER_KIND: usize = 1000;
@@ -36,7 +39,7 @@ pub enum DirectoryError {
     Name(#[from] NoteError),
 }
 
-fn describe_failure<E: Into<io::Error>>(path: &Path) -> impl FnOnce(E) -> DirectoryError {
+pub(crate) fn describe_failure<E: Into<io::Error>>(path: &Path) -> impl FnOnce(E) -> DirectoryError {
     move |cause| DirectoryError::File { path: path.to_owned(), cause: cause.into() }
 }
 
@@ -85,8 +88,8 @@ pub struct WitnessDirectory {
 
 impl WitnessDirectory {
     /// Creates the directory with a new key named `name`, or opens it if it has such a key.
-    pub fn create(path: &Path, name: &str) -> Result<Self, DirectoryError> {
-        match Self::open(path) {
+    pub fn create(platform: &Platform, path: &Path, name: &str) -> Result<Self, DirectoryError> {
+        match Self::open(platform, path) {
             Ok(directory) if directory.signer.verifier_key().name() != name => {
                 return Err(DirectoryError::OtherName {
                     path: path.to_owned(),
@@ -96,31 +99,30 @@ impl WitnessDirectory {
             Err(DirectoryError::NotInitialized(_)) => {}
             result => return result,
         }
-        let key = KeyFile { name: name.to_owned(), seed: Platform::system().generate_random() };
+        let key = KeyFile { name: name.to_owned(), seed: platform.generate_random() };
         NoteSigner::new(name, KeyKind::Witness, &key.seed)?;
-        let write_files = || {
-            for subdirectory in [CHECKPOINT_DIRECTORY, REPORT_DIRECTORY] {
-                DirBuilder::new().recursive(true).mode(0o700).create(path.join(subdirectory))?;
-            }
-            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path.join(KEY_FILE))?;
-            file.write_all(&serde_json::to_vec(&key)?)?;
-            file.sync_all()?;
-            File::open(path)?.sync_all()
-        };
-        write_files().map_err(describe_failure::<io::Error>(path))?;
-        Self::open(path)
+        for subdirectory in [CHECKPOINT_DIRECTORY, REPORT_DIRECTORY] {
+            platform.file_system.create_directories(&path.join(subdirectory)).map_err(describe_failure(path))?;
+        }
+        let (_lock, key_path) = (lock_directory(platform, path)?, path.join(KEY_FILE));
+        if read_optional_file(platform, &key_path)?.is_none() {
+            let bytes = serde_json::to_vec(&key).map_err(describe_failure(path))?;
+            platform.file_system.replace_file(&key_path, &bytes).map_err(describe_failure(path))?;
+        }
+        Self::create(platform, path, name)
     }
 
     /// Opens a directory that [`Self::create`] has made.
-    pub fn open(path: &Path) -> Result<Self, DirectoryError> {
+    pub fn open(platform: &Platform, path: &Path) -> Result<Self, DirectoryError> {
         let key_path = path.join(KEY_FILE);
-        let bytes = read_optional_file(&key_path)?.ok_or_else(|| DirectoryError::NotInitialized(path.to_owned()))?;
+        let bytes =
+            read_optional_file(platform, &key_path)?.ok_or_else(|| DirectoryError::NotInitialized(path.to_owned()))?;
         // The parser's message could quote the secret.
         let key: KeyFile = serde_json::from_str(&bytes)
             .map_err(|_| io::Error::other("the key file is damaged"))
             .map_err(describe_failure(&key_path))?;
         Ok(Self {
-            platform: Platform::system(),
+            platform: platform.clone(),
             path: path.to_owned(),
             signer: NoteSigner::new(&key.name, KeyKind::Witness, &key.seed)?,
         })
@@ -132,10 +134,34 @@ impl WitnessDirectory {
     }
 
     /// Excludes other processes for as long as the returned file is open.
-    pub(crate) fn lock(&self) -> Result<File, DirectoryError> {
-        let file = File::open(&self.path).map_err(describe_failure(&self.path))?;
-        file.try_lock().map_err(|_| DirectoryError::Locked(self.path.clone()))?;
-        Ok(file)
+    pub(crate) fn lock(&self) -> Result<Arc<dyn File>, DirectoryError> {
+        lock_directory(&self.platform, &self.path)
+    }
+
+    pub(crate) fn get_time(&self) -> jiff::Timestamp {
+        jiff::Timestamp::from_nanosecond(self.platform.clock.get_wall_time().into())
+            .expect("every i64 of nanoseconds is in range")
+    }
+
+    /// Returns the directory with what the witness has read of the logs of `scope`.
+    pub(crate) fn get_history_path(&self, scope: &str) -> PathBuf {
+        self.path.join(HISTORY_DIRECTORY).join(sha256(&[scope.as_bytes()]).to_string())
+    }
+
+    /// Returns the size that each origin of `scope` had when the witness began to read leaves.
+    pub(crate) fn read_baseline(&self, scope: &str) -> Result<Option<BTreeMap<String, u64>>, DirectoryError> {
+        let path = self.get_history_path(scope).join(BASELINE_FILE);
+        let text = read_optional_file(&self.platform, &path)?;
+        text.map(|text| serde_json::from_str(&text).map_err(describe_failure(&path))).transpose()
+    }
+
+    /// Durably stores the result of [`Self::read_baseline`].
+    pub(crate) fn write_baseline(&self, scope: &str, sizes: &BTreeMap<String, u64>) -> Result<(), DirectoryError> {
+        let (path, files) = (self.get_history_path(scope), &self.platform.file_system);
+        let bytes = serde_json::to_vec(sizes).map_err(describe_failure(&path))?;
+        let result =
+            files.create_directories(&path).and_then(|()| files.replace_file(&path.join(BASELINE_FILE), &bytes));
+        result.map_err(describe_failure(&path))
     }
 
     fn get_checkpoint_path(&self, origin: &str) -> PathBuf {
@@ -152,7 +178,7 @@ impl WitnessDirectory {
                 .filter(|note| matches!(note.verify_key(self.signer.verifier_key()), Ok(Some(_))));
             note.ok_or_else(|| describe_failure(&path)(io::Error::other("the checkpoint is damaged")))
         };
-        read_optional_file(&path)?.map(parse_note).transpose()
+        read_optional_file(&self.platform, &path)?.map(parse_note).transpose()
     }
 
     /// Durably replaces the latest cosigned checkpoint of `origin`.
@@ -204,7 +230,7 @@ impl WitnessDirectory {
     /// continued from the cosigned one.
     fn read_report(&self, name: &str) -> Result<Option<Report>, DirectoryError> {
         let path = self.path.join(REPORT_DIRECTORY).join(name);
-        let bytes = std::fs::read(&path).map_err(describe_failure(&path))?;
+        let bytes = self.platform.file_system.read_file(&path).map_err(describe_failure(&path))?;
         let report: Report = serde_json::from_slice(&bytes).map_err(describe_failure(&path))?;
         let is_superseded = report.kind == ReportKind::RolledBack
             && self.read_checkpoint(&report.origin)?.as_ref().map(Note::to_string) != report.cosigned_checkpoint;
@@ -212,8 +238,14 @@ impl WitnessDirectory {
     }
 }
 
-fn read_optional_file(path: &Path) -> Result<Option<String>, DirectoryError> {
-    match std::fs::read_to_string(path) {
+fn lock_directory(platform: &Platform, path: &Path) -> Result<Arc<dyn File>, DirectoryError> {
+    let file = platform.file_system.open(&path.join(LOCK_FILE), OpenMode::Write).map_err(describe_failure(path))?;
+    let is_locked = file.try_lock().map_err(describe_failure(path))?;
+    is_locked.then_some(file).ok_or_else(|| DirectoryError::Locked(path.to_owned()))
+}
+
+fn read_optional_file(platform: &Platform, path: &Path) -> Result<Option<String>, DirectoryError> {
+    match platform.file_system.read_file(path).and_then(|bytes| String::from_utf8(bytes).map_err(io::Error::other)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some).map_err(describe_failure(path)),
     }

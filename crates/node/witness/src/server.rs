@@ -1,36 +1,59 @@
-//! The witness's HTTP interface.
+//! The witness's socket. One port serves plain HTTP, and HTTP over TLS with the witness's own key.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use cbb_merkle::witness::{ADD_CHECKPOINT_PATH, Refusal, SIZE_CONTENT_TYPE};
+use cbb_merkle::reading::{MAX_MESSAGE_BYTES, READ_ENTRIES_PATH};
+use cbb_merkle::witness::ADD_CHECKPOINT_PATH;
+use cbb_protocol::TlsIdentity;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpListener;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 
-use crate::{AddCheckpointError, Witness};
+use crate::{HttpReply, Witness};
 
-const MAX_REQUEST_BYTES: usize = 128 << 10;
+const MAX_CHECKPOINT_REQUEST_BYTES: usize = 128 << 10;
 const MAX_CONNECTIONS: usize = 256;
-/// A connection is closed after this long without a request.
+/// Bounds the memory for the bodies of `read-entries` requests, whose signature is known only at their end.
+const MAX_CONCURRENT_READS: usize = 8;
+/// A connection is closed after this long without a request. The same bounds a handshake and the upload of a body.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection is closed at this age, so that a slow sender cannot keep its slot.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The first byte of a TLS connection. No HTTP request starts with it.
+const TLS_HANDSHAKE_TYPE: u8 = 0x16;
 
 /// Serves `witness` on `listener` until the future is dropped.
 pub async fn serve_witness(listener: TcpListener, witness: Witness) {
+    let acceptor =
+        TlsAcceptor::from(Arc::new(TlsIdentity::new(witness.get_signer().signing_key()).build_http_config()));
+    let read_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_READS));
+    let read_entries = async move |State(witness), body: axum::body::Body| {
+        let _slot = read_slots.acquire().await;
+        match timeout(IDLE_TIMEOUT, axum::body::to_bytes(body, MAX_MESSAGE_BYTES)).await {
+            Ok(Ok(body)) => run_handler(witness, move |it| it.handle_post(READ_ENTRIES_PATH, &body)).await,
+            Ok(Err(error)) => (StatusCode::PAYLOAD_TOO_LARGE, error.to_string()).into_response(),
+            Err(_) => StatusCode::REQUEST_TIMEOUT.into_response(),
+        }
+    };
     let router = Router::new()
         .route(&format!("/{ADD_CHECKPOINT_PATH}"), post(add_checkpoint))
+        .route(&format!("/{READ_ENTRIES_PATH}"), post(read_entries))
         .route("/{origin_hash}/checkpoint", get(get_checkpoint))
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .layer(DefaultBodyLimit::max(MAX_CHECKPOINT_REQUEST_BYTES))
         .with_state(Arc::new(witness));
     let mut connections = JoinSet::new();
     loop {
@@ -44,60 +67,51 @@ pub async fn serve_witness(listener: TcpListener, witness: Witness) {
         };
         while connections.try_join_next().is_some() {}
         if connections.len() < MAX_CONNECTIONS {
-            let mut builder = hyper::server::conn::http1::Builder::new();
-            builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
-            let connection = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
-            connections.spawn(async move {
-                let mut connection = std::pin::pin!(connection);
-                if tokio::time::timeout(CONNECTION_LIFETIME, &mut connection).await.is_err() {
-                    connection.as_mut().graceful_shutdown();
-                    let _ = tokio::time::timeout(IDLE_TIMEOUT, connection).await;
-                }
-            });
+            connections.spawn(serve_socket(stream, acceptor.clone(), router.clone()));
         }
     }
 }
 
-async fn add_checkpoint(State(witness): State<Arc<Witness>>, body: String) -> Response {
-    match tokio::task::spawn_blocking(move || witness.add_checkpoint(&body)).await {
-        Ok(Ok(cosignature)) => cosignature.to_string().into_response(),
-        Ok(Err(error)) => error.into_response(),
-        Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+async fn serve_socket(stream: TcpStream, acceptor: TlsAcceptor, router: Router) {
+    let mut first_byte = [0];
+    let _ = stream.set_nodelay(true);
+    if !matches!(timeout(IDLE_TIMEOUT, stream.peek(&mut first_byte)).await, Ok(Ok(1))) {
+        return;
     }
+    if first_byte != [TLS_HANDSHAKE_TYPE] {
+        serve_http(stream, router).await;
+    } else if let Ok(Ok(stream)) = timeout(IDLE_TIMEOUT, acceptor.accept(stream)).await {
+        serve_http(stream, router).await;
+    }
+}
+
+async fn serve_http(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
+    let mut builder = hyper::server::conn::http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    let connection = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    let mut connection = std::pin::pin!(connection);
+    if timeout(CONNECTION_LIFETIME, &mut connection).await.is_err() {
+        connection.as_mut().graceful_shutdown();
+        let _ = timeout(IDLE_TIMEOUT, connection).await;
+    }
+}
+
+async fn run_handler(witness: Arc<Witness>, handler: impl FnOnce(&Witness) -> HttpReply + Send + 'static) -> Response {
+    let reply = tokio::task::spawn_blocking(move || handler(&witness)).await;
+    let HttpReply { status, content_type, body } = reply.unwrap_or_else(|_| HttpReply::from_text(500, String::new()));
+    let status = StatusCode::from_u16(status).expect("every reply has a standard status code");
+    (status, [(CONTENT_TYPE, content_type)], body).into_response()
+}
+
+async fn add_checkpoint(State(witness): State<Arc<Witness>>, body: Bytes) -> Response {
+    run_handler(witness, move |witness| witness.handle_post(ADD_CHECKPOINT_PATH, &body)).await
 }
 
 async fn get_checkpoint(State(witness): State<Arc<Witness>>, Path(origin_hash): Path<String>) -> Response {
-    match tokio::task::spawn_blocking(move || witness.read_checkpoint(&origin_hash)).await {
-        Ok(Ok(Some(note))) => note.to_string().into_response(),
-        Ok(Ok(None)) => StatusCode::NOT_FOUND.into_response(),
-        Ok(Err(error)) => AddCheckpointError::from(error).into_response(),
-        Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
-    }
-}
-
-impl IntoResponse for AddCheckpointError {
-    fn into_response(self) -> Response {
-        let status = match &self {
-            Self::Malformed(_) | Self::Refused(Refusal::OldSizeTooLarge { .. }) => StatusCode::BAD_REQUEST,
-            Self::UnknownOrigin(_) => StatusCode::NOT_FOUND,
-            Self::Untrusted(_) => StatusCode::FORBIDDEN,
-            Self::Refused(Refusal::Inconsistent { .. }) => StatusCode::UNPROCESSABLE_ENTITY,
-            Self::Refused(Refusal::Rewritten { old_size, size }) if old_size == size => {
-                StatusCode::UNPROCESSABLE_ENTITY
-            }
-            Self::Refused(
-                Refusal::WrongOldSize { cosigned_size, .. }
-                | Refusal::RolledBack { cosigned_size, .. }
-                | Refusal::Rewritten { size: cosigned_size, .. },
-            ) => {
-                return (StatusCode::CONFLICT, [(CONTENT_TYPE, SIZE_CONTENT_TYPE)], format!("{cosigned_size}\n"))
-                    .into_response();
-            }
-            Self::Directory(error) => {
-                tracing::error!(%error, "cannot use the witness's directory");
-                return StatusCode::INTERNAL_SERVER_ERROR.into_response();
-            }
-        };
-        (status, format!("{self}\n")).into_response()
-    }
+    let read_checkpoint = move |witness: &Witness| match witness.read_checkpoint(&origin_hash) {
+        Ok(Some(note)) => HttpReply::from_text(200, note.to_string()),
+        Ok(None) => HttpReply::from_text(404, String::new()),
+        Err(error) => error.into(),
+    };
+    run_handler(witness, read_checkpoint).await
 }

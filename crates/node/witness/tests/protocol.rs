@@ -6,7 +6,8 @@ use std::path::Path;
 use cbb_merkle::merkle::{MerkleTree, hash_leaf};
 use cbb_merkle::witness::AddCheckpoint;
 use cbb_merkle::{Checkpoint, KeyKind, Note, NoteSigner};
-use cbb_witness::{DirectoryError, ReportKind, Witness, WitnessDirectory, serve_witness};
+use cbb_platform::Platform;
+use cbb_witness::{DirectoryError, ReportKind, Witness, WitnessDirectory, WitnessKind, serve_witness};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
@@ -33,7 +34,11 @@ fn build_body(old_size: u64, leaves: &str) -> String {
 }
 
 fn open_witness(path: &Path) -> Result<Witness, DirectoryError> {
-    Witness::new(WitnessDirectory::create(path, "witness")?, vec![build_log_signer(ORIGIN, 1).verifier_key().clone()])
+    Witness::new(
+        WitnessDirectory::create(&Platform::system(), path, "witness")?,
+        vec![build_log_signer(ORIGIN, 1).verifier_key().clone()],
+        WitnessKind::ReadsLeaves,
+    )
 }
 
 /// Serves a witness in `path`, and returns a function that posts a body and returns the response.
@@ -52,7 +57,13 @@ async fn start_witness(path: &Path) -> impl AsyncFn(String) -> (u16, String) + u
 }
 
 fn list_report_kinds(path: &Path) -> Vec<ReportKind> {
-    WitnessDirectory::open(path).unwrap().list_reports().unwrap().iter().map(|report| report.kind).collect()
+    WitnessDirectory::open(&Platform::system(), path)
+        .unwrap()
+        .list_reports()
+        .unwrap()
+        .iter()
+        .map(|report| report.kind)
+        .collect()
 }
 
 #[tokio::test]
@@ -65,7 +76,8 @@ async fn cosigns_extensions_and_reports_rewrites_and_rollbacks() {
     assert_eq!(status, 200);
     let note: Note =
         format!("{}{cosignature}", build_request(&build_log_signer(ORIGIN, 1), 0, "abcde").note).parse().unwrap();
-    let key = WitnessDirectory::open(directory.path()).unwrap().get_signer().verifier_key().clone();
+    let key =
+        WitnessDirectory::open(&Platform::system(), directory.path()).unwrap().get_signer().verifier_key().clone();
     assert!(note.verify_key(&key).unwrap().is_some());
     assert_eq!(post(build_body(5, "abcde")).await.0, 200);
     assert_eq!(list_report_kinds(directory.path()), []);

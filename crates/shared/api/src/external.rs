@@ -68,6 +68,11 @@ impl ExternalClient {
             .expect("the provider supports the default versions")
             .with_root_certificates(roots)
             .with_no_client_auth();
+        Self::with_tls(tls)
+    }
+
+    /// Creates a client that trusts the servers that `tls` accepts.
+    pub fn with_tls(tls: rustls::ClientConfig) -> Result<Self, reqwest::Error> {
         let builder = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).redirect(reqwest::redirect::Policy::none());
         builder.tls_backend_preconfigured(tls).build().map(Self)
     }
@@ -82,13 +87,22 @@ impl ExternalClient {
         url: &Url,
         request: reqwest::RequestBuilder,
     ) -> Result<(reqwest::StatusCode, Vec<u8>), ExternalError> {
+        Self::fetch_limited_response(url, request, MAX_RESPONSE_BYTES).await
+    }
+
+    /// Like [`Self::fetch_response`], for a body of up to `max_bytes`.
+    pub async fn fetch_limited_response(
+        url: &Url,
+        request: reqwest::RequestBuilder,
+        max_bytes: usize,
+    ) -> Result<(reqwest::StatusCode, Vec<u8>), ExternalError> {
         let convert = |error: reqwest::Error| ExternalError::new(url, describe_root_cause(&error.without_url()));
         let mut response = request.send().await.map_err(convert)?;
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(convert)? {
             body.extend_from_slice(&chunk);
-            if body.len() > MAX_RESPONSE_BYTES {
-                return Err(ExternalError::new(url, format!("the response exceeds {MAX_RESPONSE_BYTES} bytes")));
+            if body.len() > max_bytes {
+                return Err(ExternalError::new(url, format!("the response exceeds {max_bytes} bytes")));
             }
         }
         Ok((response.status(), body))

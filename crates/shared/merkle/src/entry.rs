@@ -15,7 +15,7 @@ const REGISTRY_TAG: u8 = 4;
 const ROSTER_TAG: u8 = 5;
 
 /// A leaf of a shard tree: consecutive, hash-linked entries that the shard saved.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RangeLeaf {
     /// The chain's id, which binds the fleet, the robot and its first key.
     pub chain: Hash,

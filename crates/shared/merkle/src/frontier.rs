@@ -21,6 +21,11 @@ impl Frontier {
         self.size
     }
 
+    /// Returns whether a decoded frontier has one hash for each set bit of its size.
+    pub fn is_valid(&self) -> bool {
+        self.hashes.len() == self.size.count_ones() as usize
+    }
+
     /// Returns the root of the tree.
     pub fn compute_root(&self) -> Hash {
         fold_subtrees(self.hashes.iter().copied())

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 const MAX_NOTE_BYTES: usize = 128 * 1024;
 /// The largest accepted number of signature lines in a note.
 const MAX_SIGNATURE_COUNT: usize = 100;
+/// Follows the key of a witness that reads the leaves. The text before it is the plain C2SP key.
+const LEAF_READING_SUFFIX: &str = ":reads-leaves";
 
 /// Why a note, a checkpoint or a key is invalid.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -43,12 +45,14 @@ pub enum KeyKind {
 }
 
 /// A named public key, written as `name+key_id+base64(type || public_key)`.
+/// The key of a witness that reads the leaves has the suffix `:reads-leaves`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct VerifierKey {
     name: String,
     kind: KeyKind,
     public_key: [u8; 32],
+    reads_leaves: bool,
 }
 
 impl VerifierKey {
@@ -60,7 +64,22 @@ impl VerifierKey {
                 reason: "the name must be non-empty, without spaces, control characters or '+'",
             });
         }
-        Ok(Self { name: name.to_owned(), kind, public_key })
+        Ok(Self { name: name.to_owned(), kind, public_key, reads_leaves: false })
+    }
+
+    /// Returns this key of a witness, with or without the requirement that the witness reads the leaves.
+    pub fn with_leaf_reading(self, reads_leaves: bool) -> Self {
+        Self { reads_leaves, ..self }
+    }
+
+    /// Returns whether a verifier requires this witness's statements about the leaves, beside its cosignatures.
+    pub fn reads_leaves(&self) -> bool {
+        self.reads_leaves
+    }
+
+    /// Returns whether `other` is this key, whatever [`Self::reads_leaves`] is.
+    pub fn is_same_key(&self, other: &Self) -> bool {
+        *self == other.clone().with_leaf_reading(self.reads_leaves)
     }
 
     /// Returns the key's name. For a log key this is the log's origin.
@@ -123,7 +142,8 @@ fn is_valid_key_name(name: &str) -> bool {
 impl fmt::Display for VerifierKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let key = BASE64_STANDARD.encode([&[self.kind as u8][..], &self.public_key].concat());
-        write!(formatter, "{}+{}+{key}", self.name, hex::encode(self.compute_key_id()))
+        let suffix = if self.reads_leaves { LEAF_READING_SUFFIX } else { "" };
+        write!(formatter, "{}+{}+{key}{suffix}", self.name, hex::encode(self.compute_key_id()))
     }
 }
 
@@ -135,8 +155,11 @@ impl FromStr for VerifierKey {
         let [name, key_id, encoded_key] = text.trim().splitn(3, '+').collect::<Vec<_>>()[..] else {
             return Err(build_error("expected name+key_id+key"));
         };
+        let plain_key = encoded_key.strip_suffix(LEAF_READING_SUFFIX);
+        let (encoded_key, reads_leaves) = (plain_key.unwrap_or(encoded_key), plain_key.is_some());
         let key_bytes = BASE64_STANDARD.decode(encoded_key).map_err(|_| build_error("the key is not base64"))?;
         let (kind, public_key) = match key_bytes.split_first() {
+            Some((0x01, _)) if reads_leaves => return Err(build_error("only a witness's key can read leaves")),
             Some((0x01, public_key)) => (KeyKind::Log, public_key),
             Some((0x04, public_key)) => (KeyKind::Witness, public_key),
             _ => return Err(build_error("the signature type is neither 0x01 nor 0x04")),
@@ -149,7 +172,7 @@ impl FromStr for VerifierKey {
         if hex::encode(key.compute_key_id()) != key_id {
             return Err(build_error("the key id does not match the name and the key"));
         }
-        Ok(key)
+        Ok(key.with_leaf_reading(reads_leaves))
     }
 }
 
@@ -184,6 +207,11 @@ impl NoteSigner {
     /// Returns the public half.
     pub fn verifier_key(&self) -> &VerifierKey {
         &self.verifier_key
+    }
+
+    /// Returns the private key, which also signs a witness's statements and TLS handshakes.
+    pub fn signing_key(&self) -> &SigningKey {
+        &self.signing_key
     }
 
     /// Signs `text`. `timestamp_s`, in POSIX seconds, is part of a witness's signature only.

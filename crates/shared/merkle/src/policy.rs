@@ -82,6 +82,18 @@ impl LogPolicy {
         Ok(())
     }
 
+    /// Returns how many witnesses that read the leaves must confirm each part of a bundle.
+    pub fn count_required_readers(&self) -> usize {
+        self.witnesses.iter().filter(|key| key.reads_leaves()).count().min(self.witness_threshold)
+    }
+
+    /// Returns the time before which `witness_threshold` (at least one) of the sorted `cosignatures` were made.
+    pub(crate) fn find_witness_time(&self, cosignatures: &[WitnessTime]) -> Option<i64> {
+        // Timestamps are truncated to seconds, so the bound is the start of the next second.
+        let cosignature = cosignatures.get(self.witness_threshold.saturating_sub(1))?;
+        Some(cosignature.time_s.saturating_add(1).saturating_mul(1_000_000_000))
+    }
+
     /// Verifies the log's signature and the cosignatures of `note`. Signatures from unknown keys
     /// are ignored. Too few cosignatures are no error: see [`VerifiedCheckpoint::witnessed_before_ns`].
     pub fn verify_checkpoint(&self, note: &Note) -> Result<VerifiedCheckpoint, PolicyError> {
@@ -100,10 +112,7 @@ impl LogPolicy {
                 .extend(note.verify_key(key)?.map(|time_s| WitnessTime { witness: key.name().to_owned(), time_s }));
         }
         cosignatures.sort_by_key(|cosignature| cosignature.time_s);
-        // Timestamps are truncated to seconds, so the bound is the start of the next second.
-        let witnessed_before_ns = cosignatures
-            .get(self.witness_threshold.saturating_sub(1))
-            .map(|cosignature| cosignature.time_s.saturating_add(1).saturating_mul(1_000_000_000));
+        let witnessed_before_ns = self.find_witness_time(&cosignatures);
         Ok(VerifiedCheckpoint { checkpoint, cosignatures, witnessed_before_ns })
     }
 }

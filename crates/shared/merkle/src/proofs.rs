@@ -1,5 +1,6 @@
 //! The proofs that connect a bundle's ranges to checkpoints.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::merkle::{MerkleError, MerkleTree, verify_consistency, verify_inclusion};
 use crate::{
     Checkpoint, Hash, LogEntry, LogPolicy, NoteSigner, PolicyError, RangeLeaf, RosterCommitment, ShardRoot,
-    WitnessTime, hash_roster,
+    SignedStatement, Statement, WitnessTime, hash_roster,
 };
 
 /// Why the log proofs of a bundle are invalid.
@@ -19,6 +20,9 @@ pub enum ProofError {
     /// A checkpoint is unacceptable.
     #[error(transparent)]
     Checkpoint(#[from] PolicyError),
+    /// A statement names the key of a trusted witness and fails verification.
+    #[error("a statement of witness {0:?} has an invalid signature")]
+    InvalidStatement(String),
     /// A shard root is not in its checkpoint.
     #[error("root of shard {shard} is not entry {log_index} of the log: {source}")]
     ShardRootNotIncluded { shard: u32, log_index: u64, source: MerkleError },
@@ -57,6 +61,13 @@ pub struct ShardProof {
     pub leaves: Vec<LeafProof>,
 }
 
+impl ShardProof {
+    /// Returns the leaf hash of the log entry.
+    pub fn compute_leaf_hash(&self) -> Hash {
+        LogEntry::ShardRoot(self.shard_root).compute_leaf_hash()
+    }
+}
+
 /// A site's roster and the inclusion proof of its [`RosterCommitment`] in the log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RosterProof {
@@ -75,7 +86,8 @@ pub struct RosterProof {
 }
 
 impl RosterProof {
-    fn compute_leaf_hash(&self) -> Hash {
+    /// Returns the leaf hash of the log entry.
+    pub fn compute_leaf_hash(&self) -> Hash {
         let Self { site, registry_version, time_ns, .. } = *self;
         let digest = hash_roster(&self.roster);
         LogEntry::Roster(RosterCommitment { site, registry_version, time_ns, digest }).compute_leaf_hash()
@@ -120,12 +132,14 @@ pub struct LogProofs {
     pub checkpoints: Vec<CheckpointProofs>,
     /// The timestamps to which the checkpoints link.
     pub timestamps: Vec<TimestampedCheckpoint>,
+    /// What the witnesses that read the leaves have signed about these entries.
+    pub statements: BTreeSet<SignedStatement>,
 }
 
 /// Who vouches for a checkpoint, and since when.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Attestation {
-    /// The size of the checkpoint.
+    /// The size of the checkpoint; 0 for a leaf that witnesses supply.
     pub checkpoint_size: u64,
     /// The trusted witnesses that cosigned the checkpoint, the earliest first.
     pub cosignatures: Vec<WitnessTime>,
@@ -168,24 +182,41 @@ pub struct VerifiedLog {
 }
 
 impl LogProofs {
-    /// Returns the postcard encoding.
+    /// Returns the postcard encoding, which ends before `statements` if there is none.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("serializing into a vector cannot fail")
+        let mut bytes = postcard::to_stdvec(self).expect("serializing into a vector cannot fail");
+        bytes.pop_if(|_| self.statements.is_empty());
+        bytes
     }
 
     /// Decodes the output of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, ProofError> {
-        match postcard::take_from_bytes(bytes) {
-            Ok((proofs, [])) => Ok(proofs),
-            Ok((_, rest)) => Err(ProofError::Malformed(format!("{} trailing bytes", rest.len()))),
-            Err(error) => Err(ProofError::Malformed(error.to_string())),
+        let convert = |error: postcard::Error| ProofError::Malformed(error.to_string());
+        let ((checkpoints, timestamps), rest) = postcard::take_from_bytes(bytes).map_err(convert)?;
+        let (statements, rest) = match rest {
+            // An empty list is never written.
+            [] | [0, ..] => (BTreeSet::new(), rest),
+            _ => postcard::take_from_bytes(rest).map_err(convert)?,
+        };
+        match rest.len() {
+            0 => Ok(Self { checkpoints, timestamps, statements }),
+            count => Err(ProofError::Malformed(format!("{count} trailing bytes"))),
         }
     }
 
-    /// Returns the leaves without verifying them.
+    /// Returns the leaves, also those that a witness supplies, without verifying them.
     pub fn iter_leaves(&self) -> impl Iterator<Item = &RangeLeaf> {
         let shards = self.checkpoints.iter().flat_map(|checkpoint| &checkpoint.shards);
-        shards.flat_map(|shard| &shard.leaves).map(|proof| &proof.leaf)
+        let leaves = shards.flat_map(|shard| &shard.leaves).map(|proof| &proof.leaf);
+        leaves.chain(self.iter_first_leaves().map(|first| &first.leaf))
+    }
+
+    /// Returns the leaves that witnesses supply, without verifying them.
+    pub fn iter_first_leaves(&self) -> impl Iterator<Item = &crate::FirstLeaf> {
+        self.statements.iter().filter_map(|signed| match &signed.statement {
+            Statement::Leaf(first) => Some(first),
+            _ => None,
+        })
     }
 
     /// Drops the proofs of the leaves that `is_needed` rejects.
@@ -196,10 +227,20 @@ impl LogProofs {
                 !shard.leaves.is_empty()
             });
         }
+        if !self.statements.is_empty() {
+            let shards = self.checkpoints.iter().flat_map(|checkpoint| &checkpoint.shards);
+            let trees = BTreeSet::from_iter(shards.map(ShardProof::compute_leaf_hash));
+            self.statements.retain(|signed| match &signed.statement {
+                Statement::Leaf(first) => is_needed(&first.leaf),
+                Statement::Tree { entry, .. } => trees.contains(entry),
+                Statement::Baseline { .. } | Statement::Roster { .. } | Statement::Unread { .. } => true,
+            });
+        }
     }
 
     /// Adds the proofs of `other`, without repeating a checkpoint or a timestamp.
     pub fn merge(&mut self, other: Self) {
+        self.statements.extend(other.statements);
         for mut checkpoint in other.checkpoints {
             if let Some(link) = &mut checkpoint.timestamp {
                 let timestamp = &other.timestamps[link.index];
@@ -268,7 +309,7 @@ impl LogProofs {
         let shards = vec![ShardProof { shard_root, log_index: 0, path, leaves: leaves.collect() }];
         Self {
             checkpoints: vec![CheckpointProofs { note: note.to_string(), timestamp: None, shards, rosters }],
-            timestamps: Vec::new(),
+            ..Self::default()
         }
     }
 }

@@ -1,5 +1,6 @@
 //! RFC 3161 timestamps. The trust root pins the authority's own signing certificate, so there is
-//! no certificate path to build, and a token stays verifiable after that certificate expires.
+//! no certificate path to build. A token's time must lie in the certificate's validity period, and
+//! such a token stays verifiable after the certificate expires.
 
 use aws_lc_rs::{digest, signature};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -25,6 +26,9 @@ pub enum TimestampError {
     /// The structure is well-formed but unacceptable.
     #[error("invalid RFC 3161 timestamp: {0}")]
     Invalid(&'static str),
+    /// The time is outside the certificate's validity period.
+    #[error("the timestamp authority's certificate is valid only from {not_before} to {not_after}")]
+    OutsideValidity { not_before: String, not_after: String },
 }
 
 /// The signing certificate of a timestamp authority. Its text form is base64 DER.
@@ -93,6 +97,17 @@ impl TimestampAuthority {
         self.0.tbs_certificate.subject.to_string()
     }
 
+    /// Fails unless `time_s`, in POSIX seconds, is in the certificate's validity period (RFC 3161, appendix B).
+    pub fn check_validity(&self, time_s: u64) -> Result<(), TimestampError> {
+        let validity = &self.0.tbs_certificate.validity;
+        let [first_s, last_s] = [validity.not_before, validity.not_after].map(|time| time.to_unix_duration().as_secs());
+        if (first_s..=last_s).contains(&time_s) {
+            return Ok(());
+        }
+        let (not_before, not_after) = (validity.not_before.to_string(), validity.not_after.to_string());
+        Err(TimestampError::OutsideValidity { not_before, not_after })
+    }
+
     /// Checks that this authority signed `token` over `message`. Returns the time before which the
     /// message existed, in nanoseconds since the Unix epoch, with the stated accuracy added.
     pub fn verify_token(&self, token: &[u8], message: &[u8]) -> Result<i64, TimestampError> {
@@ -104,7 +119,8 @@ impl TimestampAuthority {
             return Err(TimestampError::Invalid("the token is not a TSTInfo with one signer"));
         };
         self.verify_signer(signer, content.value())?;
-        let (imprint, time_ns) = parse_statement(content.value())?;
+        let (imprint, stated_time_s, time_ns) = parse_statement(content.value())?;
+        self.check_validity(stated_time_s)?;
         if imprint.hash_algorithm.oid != rfc5912::ID_SHA_256
             || imprint.hashed_message != build_imprint(message).hashed_message
         {
@@ -174,9 +190,9 @@ impl TimestampAuthority {
     }
 }
 
-/// Returns the imprint and the upper bound of a `TSTInfo`. `x509_tsp::TstInfo` is not used because
-/// it rejects the fractional seconds that RFC 3161 allows.
-fn parse_statement(content: &[u8]) -> Result<(MessageImprint, i64), TimestampError> {
+/// Returns the imprint, the stated POSIX second and the upper bound of a `TSTInfo`. `x509_tsp::TstInfo` is not
+/// used because it rejects the fractional seconds that RFC 3161 allows.
+fn parse_statement(content: &[u8]) -> Result<(MessageImprint, u64, i64), TimestampError> {
     let sequence = Any::from_der(content)?;
     let mut reader = SliceReader::new(sequence.value())?;
     let (_version, _policy): (TspVersion, ObjectIdentifier) = (reader.decode()?, reader.decode()?);
@@ -192,6 +208,7 @@ fn parse_statement(content: &[u8]) -> Result<(MessageImprint, i64), TimestampErr
     let accuracy_s = accuracy.map_or(0, |accuracy| {
         accuracy.seconds.unwrap_or(0).saturating_add(u64::from(accuracy.millis.or(accuracy.micros).is_some()))
     });
-    let time_s = (time.to_unix_duration().as_secs() + 1).saturating_add(accuracy_s);
-    Ok((imprint, i64::try_from(time_s).unwrap_or(i64::MAX).saturating_mul(NANOSECONDS_PER_SECOND)))
+    let stated_time_s = time.to_unix_duration().as_secs();
+    let time_s = (stated_time_s + 1).saturating_add(accuracy_s);
+    Ok((imprint, stated_time_s, i64::try_from(time_s).unwrap_or(i64::MAX).saturating_mul(NANOSECONDS_PER_SECOND)))
 }

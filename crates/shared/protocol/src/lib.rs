@@ -9,4 +9,4 @@ mod tls;
 pub use frame::{Frame, FrameReader, FrameWriter};
 pub use hedge::collect_replies;
 pub use mesh::{Mesh, Peer, RobotConnection, Rpc, RpcError, TrafficClass};
-pub use tls::{TlsIdentity, TlsStream};
+pub use tls::{TlsIdentity, TlsStream, build_pinned_http_config};

@@ -2,6 +2,7 @@
 
 mod container;
 mod deadline;
+mod first_version;
 mod log_alignment;
 mod log_junction;
 mod manifest;
@@ -19,6 +20,7 @@ mod writer;
 
 pub use container::get_preamble;
 pub use container::{MAGIC as BUNDLE_MAGIC, Section};
+pub use first_version::{FirstLeafEnds, FirstVersionStatus, is_roster_contradicted};
 pub use log_alignment::LogRange;
 pub use log_junction::RangeStatus;
 pub use manifest::{Claims, ExportInfo, Manifest, Redaction};
@@ -26,7 +28,7 @@ pub use part::PartSection;
 pub use report::{Report, Statement};
 pub use roster::{LoggedMap, Roster, RosterStatus};
 pub use section_evaluator::{DecodedSection, SectionEvaluator};
-pub use verifier::{BundleContents, VerifiedBundle, read_bundle, verify_bundle};
+pub use verifier::{BundleContents, LogStatus, VerifiedBundle, read_bundle, verify_bundle};
 pub use version::BundleVersion;
 pub use writer::{
     BundleWriter, encode_proofs_section, encode_query_registry_section, encode_registry_section, encode_robot_section,

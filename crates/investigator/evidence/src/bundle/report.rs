@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::deadline::LATE_WITNESS_NS;
-use super::{RangeStatus, RosterStatus, VerifiedBundle};
+use super::{FirstVersionStatus, RangeStatus, RosterStatus, VerifiedBundle};
 use crate::{BundleVersion, CitationStatus, Event, Reason, TimeBasis, format_time};
 
 /// The number of robots that one statement names.
@@ -43,6 +43,7 @@ impl VerifiedBundle {
             add(&mut report.attested, "names", "Each chain belongs to the robot that the bundle names.".to_owned());
         }
         report.describe_ranges(&self.ranges);
+        self.first_version.iter().for_each(|status| report.describe_first_version(status));
         report
     }
 }
@@ -66,6 +67,11 @@ fn format_count(count: usize, noun: &str) -> String {
 fn name_robots(ranges: &[&RangeStatus]) -> String {
     let mut names: Vec<&str> = ranges.iter().map(|range| range.robot.as_str()).collect();
     names.dedup();
+    format_names(&names)
+}
+
+/// Lists the first few of `names`.
+fn format_names(names: &[&str]) -> String {
     let shown = names[..names.len().min(MAX_NAMED_ROBOTS)].join(", ");
     match names.len().saturating_sub(MAX_NAMED_ROBOTS) {
         0 => shown,
@@ -314,6 +320,37 @@ impl Report {
         } else if witness_time.saturating_sub(window_end) > LATE_WITNESS_NS {
             let text = "The list of the site's robots was witnessed more than a minute after the window.";
             add(&mut self.unwitnessed, "late_roster", text.to_owned());
+        }
+    }
+
+    fn describe_first_version(&mut self, status: &FirstVersionStatus) {
+        let text = "Robots whose entries and seals are the first version in the log, by witnesses that read its leaves";
+        add_count(&mut self.proven, "first_version", text, status.first.len());
+        if status.is_roster_unchecked {
+            let text = "The witnesses have not read all lists of the site's robots since the start of the window.";
+            add(&mut self.unwitnessed, "unchecked_roster", text.to_owned());
+        }
+        for (code, names, text) in [
+            (
+                "unchecked_history",
+                &status.unchecked,
+                "Another version can have been logged before the witnesses read the leaves, or in a part that they could not read",
+            ),
+            (
+                "overlapping",
+                &status.overlapping,
+                "Incomplete, and with entries that can differ from those that the witnesses read first",
+            ),
+            (
+                "contradicted_roster",
+                &status.contradicted,
+                "Left out or changed for this window since an earlier list of the site's robots",
+            ),
+        ] {
+            let names = Vec::from_iter(names.iter().map(|name| if name.is_empty() { "the site" } else { name }));
+            if !names.is_empty() {
+                add(&mut self.unwitnessed, code, format!("{text}: {}.", format_names(&names)));
+            }
         }
     }
 

@@ -47,8 +47,12 @@ impl Roster {
 
     /// Decodes the result of [`Roster::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        serde_json::from_slice(&read_compressed("the roster", bytes)?)
-            .map_err(|error| FormatError::malformed("the roster", error))
+        serde_json::from_slice(&Self::decompress(bytes)?).map_err(|error| FormatError::malformed("the roster", error))
+    }
+
+    /// Returns the JSON in the result of [`Roster::encode`].
+    pub fn decompress(bytes: &[u8]) -> Result<Vec<u8>, FormatError> {
+        read_compressed("the roster", bytes)
     }
 
     /// Returns the bytes that are logged.

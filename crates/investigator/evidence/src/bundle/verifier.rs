@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cbb_crypto::sha256;
 use cbb_format::{FormatError, Hash, PublicKey};
-use cbb_merkle::{LogPolicy, LogProofs};
+use cbb_merkle::{LogPolicy, LogProofs, VerifierKey, WitnessView, format_log_scope};
 
 use super::container::{SectionKind, get_body, pop_body, read_compressed, split_sections};
 use super::log_junction::check_ranges;
@@ -11,7 +11,7 @@ use super::part::verify_part;
 use super::registry_section::decode_registry;
 use super::robot_section::decode_robot_section;
 use super::roster::check_rosters;
-use super::{Claims, Manifest, RangeStatus, RosterStatus};
+use super::{Claims, FirstVersionStatus, Manifest, RangeStatus, RosterStatus};
 use crate::{Answer, BundleVersion, DecodeOptions, Evidence, Executor, Reason, TrustRoot, VerifyError, evaluate};
 
 /// What a recorder signed. Nothing in it has been evaluated.
@@ -40,6 +40,23 @@ pub struct VerifiedBundle {
     pub ranges: Vec<RangeStatus>,
     /// The logged roster, if the bundle has one that is recent enough.
     pub roster: Option<RosterStatus>,
+    /// What the witnesses that read the leaves confirm, if the trust root requires any.
+    pub first_version: Option<FirstVersionStatus>,
+    /// The trusted witnesses that cosigned a checkpoint of the bundle.
+    pub witnesses: Vec<VerifierKey>,
+}
+
+/// What the transparency log shows about an answer. The fields are those of [`VerifiedBundle`].
+#[derive(Clone, Debug)]
+pub struct LogStatus {
+    /// When each range was logged and witnessed.
+    pub ranges: Vec<RangeStatus>,
+    /// The logged roster.
+    pub roster: Option<RosterStatus>,
+    /// What the witnesses that read the leaves confirm.
+    pub first_version: Option<FirstVersionStatus>,
+    /// The trusted witnesses that cosigned.
+    pub witnesses: Vec<VerifierKey>,
 }
 
 /// Checks the manifest's signature and the digests of the sections, and decodes the sections.
@@ -94,7 +111,8 @@ pub fn verify_bundle(
     answer.check_excerpts()?;
     manifest.claims.check(&answer.compute_claims())?;
 
-    let (ranges, roster) = answer.check_log(&log_proofs, &trust_root.log, manifest.export.exported_at)?;
+    let LogStatus { ranges, roster, first_version, witnesses } =
+        answer.check_log(&log_proofs, &trust_root.log, manifest.export.exported_at)?;
     let redaction = &manifest.export.redaction;
     if let Some(event) = answer
         .iter_by_chain()
@@ -102,7 +120,7 @@ pub fn verify_bundle(
     {
         return Err(VerifyError::UndeclaredRedaction { robot: event.robot().to_owned(), sequence: event.sequence() });
     }
-    Ok(VerifiedBundle { answer, manifest, signer, ranges, roster })
+    Ok(VerifiedBundle { answer, manifest, signer, ranges, roster, first_version, witnesses })
 }
 
 impl Answer {
@@ -125,14 +143,16 @@ impl Answer {
         proofs: &LogProofs,
         policy: &LogPolicy,
         exported_at: i64,
-    ) -> Result<(Vec<RangeStatus>, Option<RosterStatus>), VerifyError> {
-        let log = proofs.verify(policy)?;
+    ) -> Result<LogStatus, VerifyError> {
+        let mut log = proofs.verify(policy)?;
+        let views = proofs.verify_statements(policy, &format_log_scope(self.header.fleet))?;
+        log.ranges.extend(WitnessView::list_supplied_ranges(&views, policy));
         let ranges = check_ranges(self, &log.ranges)?;
         // A roster from before the end of the window lacks the robots that came later. If the
         // window had not ended at export, the roster must at least be as recent as the data.
         let last_receipt = ranges.iter().filter_map(|range| range.received_at).max();
-        let roster =
-            check_rosters(self, &log.rosters, self.header.selection.to.min(last_receipt.unwrap_or(exported_at)))?;
+        let min_roster_time = self.header.selection.to.min(last_receipt.unwrap_or(exported_at));
+        let roster = check_rosters(self, &log.rosters, min_roster_time)?;
 
         let threshold = policy.witness_threshold;
         let has_roster =
@@ -143,9 +163,18 @@ impl Answer {
             }
             None => (!has_roster).then(|| "the list of the site's robots at the end of the window".to_owned()),
         };
-        match subject {
-            Some(subject) if threshold > 0 => Err(VerifyError::Unwitnessed { subject, threshold }),
-            _ => Ok((ranges, roster)),
+        if let Some(subject) = subject.filter(|_| threshold > 0) {
+            return Err(VerifyError::Unwitnessed { subject, threshold });
         }
+        let recent_rosters = (log.rosters.iter())
+            .filter(|it| it.proof.time_ns >= min_roster_time && it.attestation.witnessed_before_ns.is_some());
+        let first_version = self.check_first_version(&views, recent_rosters, policy)?;
+        let attestations =
+            log.ranges.iter().map(|it| &it.attestation).chain(log.rosters.iter().map(|it| &it.attestation));
+        let has_cosigned = |key: &&VerifierKey| {
+            attestations.clone().flat_map(|it| &it.cosignatures).any(|cosignature| cosignature.witness == key.name())
+        };
+        let witnesses = policy.witnesses.iter().filter(has_cosigned).cloned().collect();
+        Ok(LogStatus { ranges, roster, first_version, witnesses })
     }
 }

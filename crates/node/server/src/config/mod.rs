@@ -48,6 +48,9 @@ pub struct NodeConfig {
     /// The cold tier.
     #[serde(default)]
     pub archive: ArchiveConfig,
+    /// The deterministic simulation's client of witnesses. No file can set it.
+    #[serde(skip)]
+    pub injected_attestation_client: Option<crate::InjectedHttpClient>,
     /// Queries and exports.
     #[serde(default)]
     pub query: QueryConfig,

@@ -136,6 +136,15 @@ impl TlsIdentity {
         Self(Arc::new(CertifiedKey::new(vec![public_key.into()], signer)))
     }
 
+    /// Returns the configuration of an HTTP server that presents this key, and asks clients for none.
+    pub fn build_http_config(&self) -> ServerConfig {
+        ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider supports TLS 1.3")
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(rustls::server::AlwaysResolvesServerRawPublicKeys::new(self.0.clone())))
+    }
+
     /// Performs the client handshake for `protocol` with a server that holds one of `pinned_keys`.
     pub(crate) async fn connect(
         &self,
@@ -160,6 +169,16 @@ impl TlsIdentity {
         handshake.await.map_err(|error| explain_version_refusal(error, protocol))?;
         Ok(TlsStream::new(socket, connection.dangerous_into_kernel_connection().map_err(io::Error::other)?))
     }
+}
+
+/// Returns the configuration of an HTTP client for the server of [`TlsIdentity::build_http_config`] with `server_key`.
+pub fn build_pinned_http_config(server_key: PublicKey) -> ClientConfig {
+    ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider supports TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(KeyVerifier { pinned_keys: vec![server_key] }))
+        .with_no_client_auth()
 }
 
 /// Returns the name by which a client asks a server for `key`.

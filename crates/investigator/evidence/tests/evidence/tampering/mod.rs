@@ -88,16 +88,7 @@ fn rejects_each_forgery_for_its_own_reason() {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-#[test]
-#[should_panic(expected = "a rewritten history verifies")]
-fn known_issue_rewritten_history_that_is_logged_again_verifies() {
-    let cases = list_cases();
-    for name in ["resigned-and-logged-late", "resigned-as-late-upload"] {
-        let case = cases.iter().find(|case| case.name == name).unwrap();
-        assert!(verify(&case.file, case.witness_threshold).is_err(), "a rewritten history verifies: {name}");
-    }
-}
-
+/// These trust roots have plain witnesses. The tests of `cbb-witness` have the same forgeries rejected.
 #[test]
 fn labels_the_forgeries_that_cannot_be_rejected() {
     let list_codes = |file: &[u8], threshold| {

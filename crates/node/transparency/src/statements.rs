@@ -1,0 +1,105 @@
+//! Adds to a bundle's proofs what the witnesses that read the leaves have stated about its entries.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cbb_control_state::{AttestationKind, ControlState};
+use cbb_merkle::{FirstLeaf, Hash, LogProofs, RangeLeaf, SignedStatement, Statement};
+
+use crate::LogError;
+use crate::context::Context;
+use crate::cosignatures::AttestedCheckpoint;
+use crate::error::skip_lost;
+use crate::records::Record;
+
+/// Returns those of an entry's `statements` that `leaves` need. The others are about other robots.
+fn select_statements<'a>(
+    statements: &'a [(u64, SignedStatement)],
+    leaves: &BTreeSet<RangeLeaf>,
+) -> Vec<&'a SignedStatement> {
+    let (mut selected, mut streams) = (Vec::new(), BTreeMap::<_, Vec<(&FirstLeaf, _)>>::new());
+    for (_, signed) in statements {
+        match &signed.statement {
+            Statement::Leaf(first) => {
+                streams.entry((first.leaf.chain, first.leaf.class)).or_default().push((first, signed));
+            }
+            _ => selected.push(signed),
+        }
+    }
+    for leaf in leaves {
+        let (Some(candidates), mut end) = (streams.get(&(leaf.chain, leaf.class)), leaf.last_sequence) else {
+            continue;
+        };
+        let list_needed = |end| candidates.iter().filter(move |(first, _)| first.overlaps(leaf.first_sequence, end));
+        while let Some(later) = list_needed(end).map(|(first, _)| first.leaf.last_sequence).find(|&last| last > end) {
+            end = later;
+        }
+        selected.extend(list_needed(end).map(|(_, signed)| *signed));
+    }
+    selected
+}
+
+impl Context {
+    /// Adds the statements about the entries of `proofs`. Returns the leaf hashes of the shard trees that too many
+    /// witnesses have passed without a statement which a bundle can use. Their ranges must be logged again.
+    pub async fn add_statements(
+        &self,
+        state: &ControlState,
+        proofs: &mut LogProofs,
+    ) -> Result<BTreeSet<Hash>, LogError> {
+        let Some((_, latest)) = self.read_latest_cosigned(state).await? else { return Ok(BTreeSet::new()) };
+        // For each log index: the entry's leaf hash, its leaves, and the origins of its checkpoints.
+        let mut entries = BTreeMap::<u64, (Hash, BTreeSet<RangeLeaf>, BTreeSet<&str>)>::new();
+        for checkpoint in proofs.checkpoints.iter().filter(|_| !latest.readings.is_empty()) {
+            let shards = checkpoint.shards.iter().map(|it| (it.log_index, it.compute_leaf_hash(), &it.leaves[..]));
+            let rosters = checkpoint.rosters.iter().map(|it| (it.log_index, it.compute_leaf_hash(), &[][..]));
+            for (index, hash, leaves) in shards.chain(rosters) {
+                let entry = entries.entry(index).or_insert((hash, BTreeSet::new(), BTreeSet::new()));
+                entry.1.extend(leaves.iter().map(|proof| proof.leaf));
+                entry.2.extend(checkpoint.note.lines().next());
+            }
+        }
+        let policy = state.transparency.settings.build_policy();
+        let readers = Vec::from_iter(policy.witnesses.iter().filter(|key| key.reads_leaves()));
+        let (mut statements, mut unread_counts) = (BTreeSet::new(), BTreeMap::<Hash, usize>::new());
+        for (signer, reading) in &latest.readings {
+            let mut record: Option<Arc<Record<AttestedCheckpoint>>> = None;
+            for (&index, (hash, leaves, origins)) in entries.range(..reading.size) {
+                if record.as_ref().is_none_or(|record| get_read_size(record, signer) <= index) {
+                    record = skip_lost(self.find_reading(state, signer, index).await)?.flatten();
+                }
+                let all = record.as_ref().map_or(&[][..], |record| &record.readings[signer].statements);
+                let own = &all[all.partition_point(|it| it.0 < index)..all.partition_point(|it| it.0 <= index)];
+                let is_unchecked = matches!(&reading.baseline.statement, Statement::Baseline { sizes }
+                    if sizes.iter().any(|(origin, size)| index < *size && origins.contains(origin.as_str())));
+                statements.extend(select_statements(own, leaves).into_iter().cloned());
+                if own.iter().any(|(_, signed)| !matches!(signed.statement, Statement::Unread { .. })) {
+                    continue;
+                } else if is_unchecked {
+                    statements.insert(reading.baseline.clone());
+                } else if readers.iter().any(|key| key.format_signer() == *signer) {
+                    *unread_counts.entry(*hash).or_default() += 1;
+                }
+            }
+        }
+        proofs.statements = statements;
+        let spare_count = readers.len() - policy.count_required_readers();
+        Ok(unread_counts.into_iter().filter(|(_, count)| *count > spare_count).map(|(hash, _)| hash).collect())
+    }
+
+    /// Returns the first record of cosignatures by which `signer` had read entry `index`.
+    async fn find_reading(
+        &self,
+        state: &ControlState,
+        signer: &str,
+        index: u64,
+    ) -> Result<Option<Arc<Record<AttestedCheckpoint>>>, LogError> {
+        let history = state.transparency.get_attestations(AttestationKind::Cosignatures);
+        let has_read = |_, record: &AttestedCheckpoint| get_read_size(record, signer) > index;
+        Ok(self.find_next_record(history, index, has_read).await?.map(|(_, record)| record))
+    }
+}
+
+fn get_read_size(record: &AttestedCheckpoint, signer: &str) -> u64 {
+    record.readings.get(signer).map_or(0, |reading| reading.size)
+}
