@@ -6,7 +6,7 @@
 
 **Cause.** The location follows the entries' own times.
 
-**Fix.** None. It needs a new rule in both verifiers, and the same in the proof by seals, which shows neither the delay nor the entries after
-the first seal past the window, and in the replicas' planning of streamed parts. Changing only some of those would make routes disagree. Ending the window 0.5 s later avoids it.
+**Fix.** At first none, because it needed a new rule in both verifiers, in the proof by seals and in the planning of streamed parts.
+Version 4 of the bundle has that rule; see [coverage by watermarks](coverage-by-watermarks.md).
 
-**Test.** `known_issue_delayed_event_in_a_zone_selects_its_robot`.
+**Test.** `delayed_event_in_a_zone_selects_its_robot`.

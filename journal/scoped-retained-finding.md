@@ -10,7 +10,8 @@ evaluation looked only for losses before the window, and missing spans end at a 
 
 **Fix.** The evaluation checks the retained entries that are in force at the start of each part of the window that the robot spent in the site.
 
-**Open.** A hole at the other site inside the window still gives the finding only to a scoped user: an evaluation cannot tell a hole from
-entries that were not loaded, and the recorder states only those before the reads' start (`known_issue_retained_value_is_unconfirmed_after_a_hole_before_an_arrival`).
+**A hole.** A hole at the other site inside the window at first gave the finding only to a scoped user. We believed that an evaluation cannot tell a hole from
+entries that were not loaded. That is true only before the window: every route loads or links all stored entries from the window's start on, so a later hole is real
+(`retained_value_is_unconfirmed_after_a_hole_before_an_arrival`).
 
 **Test.** `retained_value_is_unconfirmed_after_a_crash_in_the_window_at_the_previous_site`.

@@ -320,13 +320,16 @@ class Entry:
     is_widened: bool = False
     is_saved: bool = True
     are_citations_followed: bool = False
+    late_delay_ns: int = 0  # How far a declared loss carries a late event back.
+    is_delay_bounded: bool = True
 
     def get_id(self) -> EntryId:
         return self.chain, self.sequence, self.hash
 
     def get_event_time(self) -> Interval:
-        earliest = saturate_time(self.time.earliest - self.delay * DELAY_UNIT_NS)
-        return Interval(earliest, self.time.latest)
+        """Return the stated time of the event, which decides its windows."""
+        delay_ns = max(self.delay * DELAY_UNIT_NS, self.late_delay_ns)
+        return Interval(saturate_time(self.time.earliest - delay_ns), self.time.latest)
 
     def get_token(self) -> Token:
         return Token(self.chain, self.sequence, self.boot, self.hlc, self.durable_count, self.hash)
@@ -800,6 +803,8 @@ class PresenceRecord(JsonObject):
     seals: list[str] = Field(min_length=1)
     references: list[str] = []
     holes: list[Hole] = []
+    is_final: bool = False
+    sources: list[dict[str, Any]] = []
 
 
 class RobotState(JsonObject):
@@ -857,6 +862,7 @@ class Robot:
     is_candidate: bool = False
     is_selected: bool = False
     is_unlocated: bool = False
+    is_final: bool = False
     is_accountable: bool = False
     missing_spans: list[MissingSpan] = field(default_factory=list)
 
@@ -920,6 +926,7 @@ def load_robot(state: RobotState, header: Header) -> Robot:
         is_valid = fields == ({"presence"} if state.presence else set())
         is_valid = is_valid and not header.attested_holes
         record = state.presence or PresenceRecord.model_construct(seals=[])
+        is_valid = is_valid and (header.version >= 4 or not (record.is_final or record.sources))
         seals, references, holes = record.seals, record.references, record.holes
     require(is_valid, f"robot {state.record.name!r} has the fields of another version")
 
@@ -1574,14 +1581,117 @@ LOSS_TYPES = {f"cbb.loss:{4**exponent}" for exponent in range(17)}
 LOSS_START_MARGIN_NS = 500 * 10**6
 
 
+WATERMARK_LAG_BOUNDS_MS = {"cbb.watermark": 0} | {
+    f"cbb.watermark:{2**exponent}": 2**exponent for exponent in range(9, 17)
+}
+MAX_DELAY_NS = 255 * DELAY_UNIT_NS
+
+
+def is_loss(entry: Entry, version: int) -> bool:
+    return entry.type in LOSS_TYPES and len(entry.payload or b"") in (
+        (8, 10) if version > 2 else (8,)
+    )
+
+
+def get_loss_age_ms(loss: Entry, version: int) -> int:
+    first_time = int.from_bytes((loss.payload or b"")[:8], "little", signed=version > 2)
+    return -(-max(0, loss.monotonic_time - first_time) // 10**6)
+
+
+def names_source(loss: Entry, version: int) -> bool:
+    watermark = re.fullmatch(r" behind_watermark=([0-9]+)", loss.source)
+    return version >= 4 and bool(loss.source) and not (watermark and int(watermark[1]) <= MAX_U64)
+
+
+def bound_late_events(branch: Branch, version: int) -> None:
+    """Carry each event with the greatest `delay` back to the start of the last declared loss."""
+    start: tuple[int, int] | None = None
+    for entry in branch.entries:
+        now = min(entry.monotonic_time, MAX)
+        if is_loss(entry, version):
+            age_ms = get_loss_age_ms(entry, version)
+            is_exact = names_source(entry, version) and age_ms < 2**32 - 1
+            start = (entry.boot, now - age_ms * 10**6) if is_exact else None
+        elif start and (entry.predecessor is None or entry.boot != start[0]):
+            start = None
+        if entry.delay == 255 and version >= 4:
+            entry.is_delay_bounded = start is not None
+            age_ns = now - start[1] if start else 0
+            entry.late_delay_ns = age_ns + compute_drift(age_ns)
+
+
+def follows_unclean_end(entry: Entry, previous: Entry) -> bool:
+    has_ended = previous.type == "cbb.shutdown" or previous.sequence == 0
+    return entry.boot != previous.boot and (not has_ended or entry.boot > previous.boot + 1)
+
+
+class Watermark(NamedTuple):
+    boot: int
+    monotonic_time: int
+    sequence: int
+    time: int
+
+
+class SettledTimes:
+    """The time before which each prefix of a trunk has every event, or names it as missing."""
+
+    def __init__(self, trunk: list[Entry], version: int, delay_margin_ns: int) -> None:
+        promise_types = {"cbb.sources", *WATERMARK_LAG_BOUNDS_MS} if version >= 4 else set()
+        self.promising_boots = {entry.boot for entry in trunk if entry.type in promise_types}
+        self.times: dict[Entry, int] = {}
+        self.watermarks: list[Watermark] = []
+        time, previous = MIN, None
+        for entry in trunk:
+            if (
+                previous is None
+                or entry.predecessor is None
+                or follows_unclean_end(entry, previous)
+            ):
+                time = max(time, entry.time.earliest)
+            elif entry.boot != previous.boot:
+                time = self.times[previous]
+            if version >= 4 and entry.type in WATERMARK_LAG_BOUNDS_MS:
+                time = max(time, self.add_watermark(entry))
+            self.times[entry], previous = time, entry
+            if entry.boot not in self.promising_boots:
+                has_ended = entry.type == "cbb.shutdown" or entry.sequence == 0
+                margin_ns = 0 if has_ended else delay_margin_ns
+                self.times[entry] = max(time, entry.time.earliest - margin_ns)
+
+    def add_watermark(self, entry: Entry) -> int:
+        """Return the lower bound on the true time that `entry` states."""
+        payload = entry.payload or b""
+        stated = int.from_bytes(payload, "little") if len(payload) == 8 else 0
+        lag_ms = -(-max(0, entry.monotonic_time - stated) // 10**6)
+        lag_ns = min(lag_ms, WATERMARK_LAG_BOUNDS_MS[entry.type]) * 10**6
+        time = Anchor(lag_ns, entry.time).carry_to(0).earliest
+        position = entry.boot, min(entry.monotonic_time, MAX) - lag_ns
+        if not self.watermarks or self.watermarks[-1][:2] < position:
+            self.watermarks.append(Watermark(*position, entry.sequence, time))
+        return time
+
+    def find_watermark_before_loss(self, loss: Entry, start: int) -> int:
+        """Return the time of the last watermark that a loss from `start` does not contradict."""
+        limit = start + 10**6
+        earlier = [w for w in self.watermarks if w.sequence < loss.sequence]
+        earlier = [w for w in earlier if w[:2] <= (loss.boot, limit)]
+        return earlier[-1].time if earlier and earlier[-1].monotonic_time <= limit else MIN
+
+    def list_promises(self, window: Interval) -> list[bool]:
+        """Return whether each boot up to the entry that closes `window` promises watermarks."""
+        boots: set[int] = set()
+        for entry, time in self.times.items():
+            boots = {entry.boot} if entry.time.is_before(window) else boots | {entry.boot}
+            if time > window.latest:
+                break
+        return [boot in self.promising_boots for boot in boots if boot > 0]
+
+
 def find_loss_start(
-    trunk: list[Entry], loss: Entry, chain_start: int, version: int
+    trunk: list[Entry], loss: Entry, settled: SettledTimes, chain_start: int, version: int
 ) -> tuple[Entry | None, int]:
     """Return the entry before `loss` began, and the time before which its span cannot start."""
-    payload = loss.payload or b""
-    first_time = int.from_bytes(payload[:8], "little", signed=version > 2)
-    age_ns = max(0, loss.monotonic_time - first_time)
-    age_ms = -(-age_ns // 10**6)
+    payload, age_ms = loss.payload or b"", get_loss_age_ms(loss, version)
     start = min(loss.monotonic_time, MAX) - (age_ms * 10**6 if age_ms < 2**32 - 1 else MAX)
     earlier = [e for e in trunk if e.sequence < loss.sequence]
     earlier = [e for e in earlier if (e.boot, e.monotonic_time) <= (loss.boot, start)]
@@ -1596,6 +1706,9 @@ def find_loss_start(
             e for e in trunk if e.sequence < loss.sequence and e.boot <= loss.boot - boot_count
         ]
         earlier, min_time = max(earlier, excluded, key=len), max(min_time, chain_start)
+    if names_source(loss, version) and start > 0:
+        min_time = max(min_time, time)
+    min_time = max(min_time, settled.find_watermark_before_loss(loss, start))
     return earlier[-1] if earlier else None, min_time
 
 
@@ -1616,7 +1729,28 @@ def find_expired_holes(robot: Robot, chain: bytes) -> Iterator[tuple[Entry | Non
         yield entries[0], None
 
 
-def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[MissingSpan]:
+def has_final_coverage(robot: Robot, header: Header, delay_margin_ns: int) -> bool:
+    """Return whether every boot that the coverage of `robot` rests on promises watermarks."""
+    window, promises = header.selection.window, []
+    for index, chain in enumerate(robot.ordered_chains):
+        later_chains = robot.ordered_chains[index + 1 :]
+        is_replaced = any(
+            later.registered_at < window.earliest
+            or any(
+                b.entries[0].time.is_before(window) for b in get_sealed_branches(robot, later.id)
+            )
+            for later in later_chains
+        )
+        for trunk in get_sealed_branches(robot, chain.id)[:1]:
+            if not (is_replaced and trunk.entries[-1].time.is_before(window)):
+                settled = SettledTimes(trunk.entries, header.version, delay_margin_ns)
+                promises += settled.list_promises(window)
+    return bool(promises) and all(promises)
+
+
+def find_chain_spans(
+    robot: Robot, chain_index: int, header: Header, delay_margin_ns: int
+) -> list[MissingSpan]:
     chains, window = robot.ordered_chains, header.selection.window
     chain = chains[chain_index].id if chains else b""
     sealed_branches = get_sealed_branches(robot, chain)
@@ -1633,7 +1767,13 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
         earliest = max(from_entry.time.earliest if from_entry else start, min_time)
         spans.extend(clip_spans([MissingSpan(Interval(earliest, latest), reason)], [window]))
 
-    loss_lengths = {8, 10} if header.version > 2 else {8}
+    settled = SettledTimes(trunk, header.version, delay_margin_ns)
+
+    def add_break(after_entry: Entry | None, latest: int, reason: str) -> None:
+        """Add the span in which what follows `after_entry` is unknown."""
+        earliest = max(settled.times[after_entry] if after_entry else start, chain_start.time)
+        spans.extend(clip_spans([MissingSpan(Interval(earliest, latest), reason)], [window]))
+
     previous: Entry | None = None
     next_sequence = 0
     for entry in trunk:
@@ -1644,16 +1784,14 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
                 is_revoked = is_revoked_hole(robot, chain, next_sequence, last_missing)
                 default = "not_sealed" if is_revoked else "backlog_pending"
                 cause = find_cause(robot, chain, next_sequence, last_missing, default)
-                add_span(previous, entry.time.latest, cause)
-        elif entry.boot != linked.boot and (
-            (linked.type != "cbb.shutdown" and linked.sequence != 0) or entry.boot > linked.boot + 1
-        ):
-            add_span(linked, entry.time.latest, "unclean_restart")
+                add_break(previous, entry.time.latest, cause)
+        elif follows_unclean_end(entry, linked):
+            add_break(linked, entry.time.latest, "unclean_restart")
         elif entry.type == "cbb.overflow":
             add_span(linked, entry.time.latest, "overflow")
-        if entry.type in LOSS_TYPES and len(entry.payload or b"") in loss_lengths:
+        if is_loss(entry, header.version):
             before_loss, loss_start = find_loss_start(
-                trunk, entry, chain_start.time, header.version
+                trunk, entry, settled, chain_start.time, header.version
             )
             add_span(before_loss, entry.time.latest, "overflow", loss_start)
         previous, next_sequence = entry, entry.sequence + 1
@@ -1661,7 +1799,7 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
     if header.version < 3:
         defects = (d for d in robot.record.defects if d.reason == "expired")
         expired_payloads = [(d.chain, d.first_sequence, d.last_sequence) for d in defects]
-    add_span(previous, end, find_cause(robot, chain, next_sequence, MAX_U64, "not_sealed"))
+    add_break(previous, end, find_cause(robot, chain, next_sequence, MAX_U64, "not_sealed"))
     fork_sequence, expiring_branches = find_fork_sequence(robot, chain), [trunk]
     if fork_sequence is not None and trunk and header.version > 2:
         expiring_branches = [branch.entries for branch in sealed_branches]
@@ -1680,13 +1818,13 @@ def find_chain_spans(robot: Robot, chain_index: int, header: Header) -> list[Mis
         revoked = [e for e in trunk if first <= e.sequence <= last]
         if revoked:
             revoked += [e for e in trunk if e.predecessor is revoked[-1]]
-            add_span(revoked[0].predecessor or revoked[0], revoked[-1].time.latest, "not_sealed")
+            add_break(revoked[0].predecessor or revoked[0], revoked[-1].time.latest, "not_sealed")
 
     if fork_sequence is not None:
         common = [entry for entry in trunk if entry.sequence < fork_sequence]
         if not robot.state.is_available:
-            add_span(common[-1] if common else None, end, "replicas_unavailable")
-        add_span(common[-1] if common else None, end, "fork")
+            add_break(common[-1] if common else None, end, "replicas_unavailable")
+        add_break(common[-1] if common else None, end, "fork")
     if spans and spans[-1].reason == "fork":
         fork_time = spans[-1].interval.earliest
         return [s for s in spans if s.reason != "not_sealed" or s.interval.earliest < fork_time]
@@ -1888,15 +2026,16 @@ class Track:
         if self.point and not self.has_point_after_window and self.region.has_shape():
             self.add_presence(UNKNOWN)
 
-    def add_entry(self, entry: Entry, zone: str, point: Position | None) -> None:
-        if self.has_point_after_window or self.presence == INSIDE:
+    def add_entry(self, entry: Entry, time: Interval, zone: str, point: Position | None) -> None:
+        is_before, is_after = time.is_before(self.window), self.window.is_before(time)
+        is_delayed = self.window.is_before(entry.time) and not is_after
+        if (self.has_point_after_window and not is_delayed) or self.presence == INSIDE:
             return
-        is_before, is_after = entry.time.is_before(self.window), self.window.is_before(entry.time)
         if not is_before:
             self.enter_window()
         if not self.has_location and (zone or point):
             self.has_location = True
-            is_prompt = entry.time.earliest <= self.deadline and not is_after
+            is_prompt = time.earliest <= self.deadline and not is_after
             if not is_before and not (is_prompt and self.has_all_entries):
                 self.add_presence(self.default)
         if zone != self.zone:
@@ -1908,7 +2047,8 @@ class Track:
             if not is_before and start and self.region.meets_line((start, point)):
                 self.add_presence(INSIDE)
             self.add_presence(min(self.provisional, OUTSIDE))
-            self.point, self.provisional, self.has_point_after_window = point, -1, is_after
+            self.point, self.provisional = point, -1
+            self.has_point_after_window |= is_after
             self.is_point_in_zone = self.is_point_linked = True
         is_event = not entry.type.startswith("cbb.")
         if not is_before and not is_after and (self.has_location or is_event):
@@ -2035,7 +2175,9 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
                 if is_of_vehicle(entry):
                     continue
             is_new_vehicle = is_of_vehicle(entry) and entry.subjects[0] not in vehicles
-            if is_strict and has_passed_window and is_new_vehicle:
+            time = entry.get_event_time() if version >= 4 else entry.time
+            is_delayed = window.is_before(entry.time) and not window.is_before(time)
+            if is_strict and has_passed_window and not is_delayed and is_new_vehicle:
                 continue
             has_passed_window |= window.is_before(entry.time)
             changed = entry if entry.predecessor is previous else previous
@@ -2050,7 +2192,7 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
                     continue
                 track = vehicles.setdefault(entry.subjects[0], replace(unreported))
             pose = entry.pose if any(map(entry.time.overlaps, placements)) else None
-            track.add_entry(entry, zone, get_position(pose) if pose else None)
+            track.add_entry(entry, time, zone, get_position(pose) if pose else None)
             is_outdated = is_before and last_before - entry.sequence > MAX_LINKING_ENTRIES
             if is_strict and pose and is_outdated:
                 track.is_point_linked = False
@@ -2130,13 +2272,18 @@ def is_selected_in_version_1(robot: Robot, selection: Selection) -> bool:
 def assess_entries(robot: Robot, header: Header) -> tuple[list[MissingSpan], int]:
     """Return the missing spans of a candidate without presence seals, and its presence."""
     selection, spans = header.selection, []
+    if header.version == 1:
+        presence = INSIDE if is_selected_in_version_1(robot, selection) else OUTSIDE
+    else:
+        presence = locate_robot(robot, header, header.version)
+    # A delayed event can still place a robot in the area.
+    delay_margin_ns = MAX_DELAY_NS if header.version >= 4 and presence == OUTSIDE else 0
+    robot.is_final = has_final_coverage(robot, header, delay_margin_ns)
     for chain_index in range(max(len(robot.ordered_chains), 1)):
-        spans += find_chain_spans(robot, chain_index, header)
+        spans += find_chain_spans(robot, chain_index, header, delay_margin_ns)
     if has_wall_clock_bracket(robot, selection.window):
         spans.append(MissingSpan(selection.window, "time_unknown"))
-    if header.version == 1:
-        return spans, INSIDE if is_selected_in_version_1(robot, selection) else OUTSIDE
-    return spans, locate_robot(robot, header, header.version)
+    return spans, presence
 
 
 def locate_robot(robot: Robot, header: Header, version: int) -> int:
@@ -2186,7 +2333,9 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
             require(is_adjacent, f"{subject} omit the zone interval after sequence {a.sequence}")
         start = get_time(first, first.zone_since_monotonic_time)
         require(first.zone_since_sequence == 0 or start.is_before(window), f"{subject} start late")
-        require(window.is_before(get_time(last, last.monotonic_time)), f"{subject} end early")
+        end = saturate_time(window.latest + MAX_DELAY_NS * (header.version >= 4))
+        require(end < get_time(last, last.monotonic_time).earliest, f"{subject} end early")
+        robot.is_final = bool(robot.state.presence and robot.state.presence.is_final)
         require(locate(seals) == OUTSIDE, f"{subject} are not outside the selected area")
         return [], OUTSIDE
 
@@ -2240,6 +2389,7 @@ def assess_robot(robot: Robot, header: Header) -> None:
     indexes = {chain.id: index for index, chain in enumerate(robot.ordered_chains)}
     for branch in sorted(robot.branches, key=lambda branch: indexes.get(branch.chain, -1)):
         assign_times(branch, robot, header)
+        bound_late_events(branch, header.version)
     site_windows = get_service_windows(robot, header)
     names = header.selection.robots
     robot.is_candidate = bool(site_windows) and (not names or robot.record.name in names)
@@ -2341,8 +2491,17 @@ def can_predate(entry: Entry, previous_step: Entry) -> bool:
 
 
 def find_retained_entries(robot: Robot, header: Header) -> list[Entry]:
+    def get_producer(entry: Entry) -> str:
+        producer = entry.source.partition("mcap_times=")[0]
+        command, separator, rest = producer.rpartition(" instance=")
+        is_numbered = header.version >= 4 and separator and re.match("[0-9]+ uid=", rest)
+        return command + rest.lstrip("0123456789") if is_numbered else producer
+
     def list_latest(entries: Iterable[Entry]) -> Iterable[Entry]:
-        return {(e.type, e.source.partition("mcap_times=")[0]): e for e in entries}.values()
+        return {(entry.type, get_producer(entry)): entry for entry in entries}.values()
+
+    def get_time(entry: Entry) -> Interval:
+        return entry.get_event_time() if header.version >= 4 else entry.time
 
     window, current = header.selection.window, list_current_branches(robot, header.selection)
     stays = get_site_windows(robot.record, header.selection, MIN, MAX)
@@ -2352,7 +2511,7 @@ def find_retained_entries(robot: Robot, header: Header) -> list[Entry]:
     earlier: list[Entry] = []
     for branch in robot.branches:
         retained = [entry for entry in branch.entries if entry.flags & 2]
-        context += [entry for entry in retained if entry.time.overlaps(window)]
+        context += [entry for entry in retained if get_time(entry).overlaps(window)]
         latest = list_latest(entry for entry in retained if entry.time.is_before(window))
         earlier += latest
         is_current = branch in current and not is_superseded_tail(robot, branch, window)
@@ -2908,7 +3067,7 @@ def describe_event(report: Report, robot_name: str, entry: Entry) -> dict[str, o
         "zone": entry.zone,
         "class": ("sealed", "after_revocation", "unsealed")[report.get_class(robot_name, entry)],
         "context": is_context,
-        "earliest": entry.get_event_time().earliest,
+        "earliest": entry.get_event_time().earliest if entry.is_delay_bounded else MIN,
         "latest": entry.time.latest,
         "time_basis": entry.time_basis,
         "cited_hashes": [citation.token.hash.hex() for citation in entry.citations],
@@ -3059,6 +3218,16 @@ def describe_coverage(report: Report) -> Iterator[Statement]:
     elsewhere_count = sum(not r.is_selected and not r.is_unlocated for r in covered)
     text = "Robots whose own signatures or registered locations place them outside the selected"
     yield from state_count("proven", "elsewhere", elsewhere_count, text + " area")
+    if report.header.version >= 4:
+        counts = Counter((robot.is_final, bool(robot.presence_seals)) for robot in covered)
+        text = "Covered robots that signed that their listed sources had delivered or declared all "
+        yield from state_count(
+            "proven", "final", counts[True, False], text + "events of the window"
+        )
+        text = "Robots elsewhere of which the recorder states that they signed a watermark after "
+        yield from state_count("attested", "final_stored", counts[True, True], text + "the window")
+        text = "Covered robots that signed no watermark, and can still declare a loss in the window"
+        yield from state_count("missing", "not_final", sum(not r.is_final for r in covered), text)
     if elsewhere_count and not report.is_map_witnessed:
         text = "No witness vouches for the site's map, by which robots are placed outside the "
         yield Statement("unwitnessed", "map", text + "selected area.")

@@ -83,6 +83,16 @@ impl ClockPolicy {
         i64::try_from(bound).unwrap_or(i64::MAX)
     }
 
+    /// Returns the longest true duration in which a monotonic clock with the default drift advances by `elapsed_ns`.
+    pub(crate) fn add_drift(elapsed_ns: i64) -> i64 {
+        elapsed_ns.saturating_add(Self::new(0, 0).get_drift_bound(elapsed_ns))
+    }
+
+    /// Returns the bounds of the instant that a monotonic clock with the default drift read `elapsed_ns` before `interval`.
+    pub(crate) fn carry_back(interval: Interval, elapsed_ns: i64) -> Interval {
+        Self::new(0, 0).carry(interval, elapsed_ns, 0)
+    }
+
     /// Returns the bounds that the round trip of `anchor` gives at monotonic time `to`.
     pub fn carry_round_trip(&self, anchor: &AnchorSummary, to: i64) -> Interval {
         let [reply, request] = [anchor.reply_monotonic_time, anchor.request_monotonic_time]

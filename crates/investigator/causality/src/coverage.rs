@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainEntry, ClockPolicy, EntryKind, EntryTime, Interval, Window};
+use crate::{ChainEntry, ClockPolicy, EntryKind, EntryTime, Interval, SettledTimes, Window};
 
 /// A robot dates an event, and so the start of a loss, up to this much too late.
 const LOSS_START_MARGIN_NS: i64 = 500_000_000;
@@ -13,7 +13,7 @@ const LOSS_START_MARGIN_NS: i64 = 500_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
-    /// No sealed entry is certainly after the window.
+    /// No sealed watermark is certainly after the window, or in a boot without watermarks no sealed entry.
     NotSealed,
     /// Entries before a saved entry have not been uploaded yet.
     BacklogPending,
@@ -88,6 +88,8 @@ pub struct ChainStatus {
     pub earliest_event_time: i64,
     /// Carries a declared loss into earlier boots. `None` before version 3 of the bundle, where it ends at the last of them.
     pub loss_policy: Option<ClockPolicy>,
+    /// As for [`SettledTimes::new`].
+    pub delay_margin_ns: i64,
     /// When a later chain of the same robot replaced this one.
     pub superseded_at: Option<i64>,
     /// Whether an up-to-date quorum of replicas answered.
@@ -109,6 +111,15 @@ pub struct MissingSpan {
     pub span: Window,
     /// Index of the last known entry before the span.
     pub previous_index: Option<usize>,
+    /// Index of the entry that declares the span.
+    pub declaring_index: Option<usize>,
+}
+
+impl MissingSpan {
+    /// Creates a span that no loaded entry precedes or declares.
+    pub fn new(reason: Reason, span: Window) -> Self {
+        Self { reason, span, previous_index: None, declaring_index: None }
+    }
 }
 
 /// Returns every span of `window` in which the chain is incomplete; none if it is covered.
@@ -120,15 +131,22 @@ pub fn find_missing_spans(
     status: &ChainStatus,
     window: Window,
 ) -> Vec<MissingSpan> {
-    let mut spans = Vec::new();
-    let mut add_span = |reason, previous_index: Option<usize>, latest, min_time: i64| {
+    let (mut spans, settled) = (Vec::new(), SettledTimes::new(entries, times, status.delay_margin_ns));
+    let mut add_span = |reason, start: Start, latest, min_time: i64| {
+        let (previous_index, declaring_index) = match start {
+            Start::Settled(index) => (index, None),
+            Start::Entry { index, declaring_index } => (index, declaring_index),
+        };
+        let get_time = |index: usize| match start {
+            Start::Settled(_) => settled.get_time(index),
+            Start::Entry { .. } => times[index].interval.earliest,
+        };
         let default_start = if entries.is_empty() { status.started_at } else { i64::MIN };
-        let earliest = previous_index.map_or(default_start, |index| times[index].interval.earliest);
-        let earliest = earliest.max(min_time);
+        let earliest = previous_index.map_or(default_start, get_time).max(min_time);
         let interval = Interval::new(earliest, latest);
         if !interval.is_empty() && interval.overlaps(window) {
             let span = Window { from: earliest.max(window.from), to: latest.min(window.to) };
-            spans.push(MissingSpan { reason, span, previous_index });
+            spans.push(MissingSpan { reason, span, previous_index, declaring_index });
         }
     };
     let chain_start = status.earliest_event_time;
@@ -137,7 +155,9 @@ pub fn find_missing_spans(
     for (index, entry) in entries.iter().enumerate() {
         let previous_index = index.checked_sub(1);
         let reason = match previous_index {
-            Some(previous) if entry.is_linked => find_discontinuity(&entries[previous], entry),
+            Some(previous) if entry.is_linked => {
+                entry.follows_unclean_end(&entries[previous]).then_some(Reason::UncleanRestart)
+            }
             None if entry.kind == EntryKind::Genesis => None,
             _ => {
                 let hole = get_next_sequence(previous_index)..=entry.sequence.saturating_sub(1);
@@ -145,9 +165,12 @@ pub fn find_missing_spans(
             }
         };
         if let Some(reason) = reason {
-            add_span(reason, previous_index, times[index].interval.latest, chain_start);
+            add_span(reason, Start::Settled(previous_index), times[index].interval.latest, chain_start);
+        } else if entry.kind == EntryKind::Overflow {
+            let start = Start::Entry { index: previous_index, declaring_index: Some(index) };
+            add_span(Reason::Overflow, start, times[index].interval.latest, chain_start);
         }
-        if let EntryKind::Loss { age_ms, boot_count } = entry.kind {
+        if let EntryKind::Loss { age_ms, boot_count, has_source } = entry.kind {
             let age_ns = if age_ms == u32::MAX { i64::MAX } else { i64::from(age_ms) * 1_000_000 };
             let start_monotonic_time = entry.monotonic_time.saturating_sub(age_ns);
             let start = (entry.boot, start_monotonic_time);
@@ -173,12 +196,26 @@ pub fn find_missing_spans(
                 before = before.max(entries[..index].partition_point(|it| it.boot < first_boot).checked_sub(1));
                 min_time = min_time.max(chain_start);
             }
-            add_span(Reason::Overflow, before, times[index].interval.latest, min_time);
+            // A span that started earlier than its loss would withdraw coverage which a watermark has made final.
+            let exact_start = start_time.filter(|_| has_source && start_monotonic_time > 0);
+            let watermark_time = settled.find_watermark_before_loss(index, start_monotonic_time);
+            min_time = exact_start.into_iter().chain(watermark_time).fold(min_time, i64::max);
+            add_span(
+                Reason::Overflow,
+                Start::Entry { index: before, declaring_index: Some(index) },
+                times[index].interval.latest,
+                min_time,
+            );
         }
     }
 
     for Range { start, end } in status.find_expired_payloads(entries) {
-        add_span(Reason::Expired, Some(start), times[end - 1].interval.latest, chain_start);
+        add_span(
+            Reason::Expired,
+            Start::Entry { index: Some(start), declaring_index: None },
+            times[end - 1].interval.latest,
+            chain_start,
+        );
     }
 
     let last_index = entries.len().checked_sub(1);
@@ -186,7 +223,7 @@ pub fn find_missing_spans(
     let last_earliest = last_index.map_or(i64::MIN, |index| times[index].interval.earliest);
     let end = status.superseded_at.filter(|&time| time >= last_earliest).unwrap_or(i64::MAX);
     let tail_reason = status.explain_absence(get_next_sequence(last_index)..=u64::MAX, Reason::NotSealed);
-    add_span(tail_reason, last_index, end, chain_start);
+    add_span(tail_reason, Start::Settled(last_index), end, chain_start);
 
     // Entries of a revoked key are missing like a hole, from their predecessor to their successor.
     for defect in status.defects.iter().filter(|defect| defect.reason == Reason::NotSealed) {
@@ -195,17 +232,17 @@ pub fn find_missing_spans(
         if start < end {
             let first = start.saturating_sub(entries[start].is_linked.into());
             let last = if entries.get(end).is_some_and(|entry| entry.is_linked) { end } else { end - 1 };
-            add_span(Reason::NotSealed, Some(first), times[last].interval.latest, chain_start);
+            add_span(Reason::NotSealed, Start::Settled(Some(first)), times[last].interval.latest, chain_start);
         }
     }
 
     let forks = status.defects.iter().filter(|defect| defect.reason == Reason::Fork);
     if let Some(fork_sequence) = forks.map(|defect| *defect.sequences.start()).min() {
         let common_count = entries.partition_point(|entry| entry.sequence < fork_sequence);
-        add_span(Reason::Fork, common_count.checked_sub(1), end, chain_start);
+        add_span(Reason::Fork, Start::Settled(common_count.checked_sub(1)), end, chain_start);
         if !status.is_available {
             // This branch can be complete while only the unavailable replicas hold another.
-            add_span(Reason::ReplicasUnavailable, common_count.checked_sub(1), end, chain_start);
+            add_span(Reason::ReplicasUnavailable, Start::Settled(common_count.checked_sub(1)), end, chain_start);
         }
     }
 
@@ -217,16 +254,13 @@ pub fn find_missing_spans(
     spans
 }
 
-/// Returns why events can be missing between two adjacent entries.
-fn find_discontinuity(previous: &ChainEntry, entry: &ChainEntry) -> Option<Reason> {
-    if entry.boot != previous.boot {
-        let has_ended_cleanly = matches!(previous.kind, EntryKind::Shutdown | EntryKind::Genesis);
-        // A skipped boot number is a boot of which no entry reached the flash.
-        if !has_ended_cleanly || Some(entry.boot) != previous.boot.checked_add(1) {
-            return Some(Reason::UncleanRestart);
-        }
-    }
-    (entry.kind == EntryKind::Overflow).then_some(Reason::Overflow)
+/// Where a missing span starts. Without an index, no loaded entry precedes the span.
+#[derive(Clone, Copy)]
+enum Start {
+    /// At the settled time of the entry at this index: what follows that entry is unknown.
+    Settled(Option<usize>),
+    /// At the time of the entry at `index`.
+    Entry { index: Option<usize>, declaring_index: Option<usize> },
 }
 
 impl ChainStatus {

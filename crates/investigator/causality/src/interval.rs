@@ -4,6 +4,8 @@ use cbb_format::EntryDelay;
 use cbb_format::TimeInterval;
 use serde::{Deserialize, Serialize};
 
+use crate::EventDelay;
+
 /// A closed interval that contains a true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Interval {
@@ -55,8 +57,9 @@ impl Interval {
 
     /// Returns the bounds of the event of an entry with these bounds and `delay`.
     #[inline]
-    pub fn add_delay(self, delay: EntryDelay) -> Self {
-        Self { earliest: self.earliest.saturating_sub(delay.to_nanoseconds()), ..self }
+    pub fn add_delay(self, delay: impl Into<EventDelay>) -> Self {
+        let EventDelay { stated_ns, is_bounded } = delay.into();
+        Self { earliest: if is_bounded { self.earliest.saturating_sub(stated_ns) } else { i64::MIN }, ..self }
     }
 }
 
@@ -81,6 +84,12 @@ pub struct Window {
 }
 
 impl Window {
+    /// Returns the times of the entries whose events can be in the window without a declared loss.
+    #[must_use]
+    pub fn add_max_delay(self) -> Self {
+        Self { to: self.to.saturating_add(EntryDelay::MAX.to_nanoseconds()), ..self }
+    }
+
     /// Returns the earliest receipt of an entry whose interval can overlap the window.
     pub fn get_min_receipt(self) -> i64 {
         self.from.saturating_sub(crate::RECEIPT_DELAY_NS)
@@ -130,7 +139,7 @@ pub struct EntryTime {
 impl EntryTime {
     /// Returns the bounds of the event of an entry with `delay`. Unlike those of entries, they can decrease along a chain.
     #[inline]
-    pub fn add_delay(self, delay: EntryDelay) -> Self {
+    pub fn add_delay(self, delay: EventDelay) -> Self {
         Self { interval: self.interval.add_delay(delay), proven: self.proven.add_delay(delay), ..self }
     }
 

@@ -5,28 +5,35 @@
 
 mod area;
 mod clock;
+mod closing;
 mod coverage;
 mod entry;
 mod geometry;
 mod graph;
 mod interval;
+mod late_event;
 mod location;
 mod narrowing;
 mod order;
 mod presence;
+mod presence_holes;
 mod presence_plan;
 mod relation;
+mod sources;
 mod tournament;
+mod watermark;
 
 pub use area::{Area, EventRegion, OverlapCache, Region, ZoneMap};
 pub use clock::{
     Anchor, AnomalyCause, ChainStart, ClockAnomaly, ClockPolicy, RECEIPT_DELAY_NS, Timeline, estimate_times,
 };
+pub use closing::{Closing, ClosingSearch, bound_watermark, has_watermark_promise};
 pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans};
 pub use entry::{ChainEntry, EntryKind};
 pub use geometry::{Circle, Point, Polygon};
 pub use graph::{Dependency, DependencySource, NodeId, Track};
 pub use interval::{EntryTime, Interval, TimeBasis, Window, to_signed_time};
+pub use late_event::{EventDelay, LateEvents};
 pub use location::{
     Absence, FIRST_LOCATION_LEAD_NS, IndexedAbsence, LocationReport, MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES,
     Presence, Tracker,
@@ -36,5 +43,8 @@ pub use narrowing::{
 };
 pub use order::{CausalOrder, sort_causally};
 pub use presence::{Hole, PresenceRecord, find_presence_range};
+pub use presence_holes::{Statement, StatementKind};
 pub use presence_plan::{PoseNeighbours, PresencePlanner};
 pub use relation::{EdgeKind, PathStep, Relation, RelationKind, relate, visit_ancestors};
+pub use sources::list_window_sources;
+pub use watermark::SettledTimes;

@@ -93,8 +93,10 @@ impl Region<'_> {
 /// What one entry says about a location.
 #[derive(Clone, Copy, Debug)]
 pub struct LocationReport<'a> {
-    /// When it was recorded.
+    /// When its event happened.
     pub time: Interval,
+    /// Whether its event can be in the window, although its entry is after the window.
+    pub is_delayed: bool,
     /// Its zone, or the empty name.
     pub zone: &'a str,
     /// Its position.
@@ -188,10 +190,11 @@ impl<'a> Tracker<'a> {
 
     /// Adds the next entry.
     pub fn add_report(&mut self, report: LocationReport<'a>) {
-        if self.has_point_after_window || self.presence == Some(Presence::Inside) {
+        let (is_before, is_after) = (report.time.is_before(self.window), report.time.is_after(self.window));
+        // A delayed event of the window can follow a pose from after the window.
+        if (self.has_point_after_window && !report.is_delayed) || self.presence == Some(Presence::Inside) {
             return;
         }
-        let (is_before, is_after) = (report.time.is_before(self.window), report.time.is_after(self.window));
         if !is_before {
             self.enter_window();
         }
@@ -214,7 +217,8 @@ impl<'a> Tracker<'a> {
                 self.add_presence(Presence::Inside);
             }
             self.presence = self.presence.max(self.provisional.take().map(|_| OUTSIDE));
-            (self.is_point_in_zone, self.is_point_linked, self.has_point_after_window) = (true, true, is_after);
+            (self.is_point_in_zone, self.is_point_linked) = (true, true);
+            self.has_point_after_window |= is_after;
         }
         if !is_before && !is_after && (self.has_location || !report.is_system) {
             self.add_current_location();

@@ -5,7 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
+use cbb_format::{ClockReading, SequenceRange, SequenceSet, Summary, SummaryFlags};
 
 use crate::{Anchor, ChainEntry, ClockPolicy, EntryTime, Interval, TimeBasis, Window, estimate_times, to_signed_time};
 
@@ -181,6 +181,27 @@ pub fn estimate_end_times<'a>(
     let (entries, anchors, ends) = list_clock_readings(summaries);
     let times = estimate_times(&entries, &anchors, policy).times;
     ends.into_iter().map(|indexes| indexes.map(|index| times[index])).collect()
+}
+
+/// Returns the bounds of the entry at `sequence`, which has `clocks` and lies in one of the ascending `summaries`.
+pub(crate) fn estimate_inner_time(
+    summaries: &[&Summary],
+    sequence: u64,
+    clocks: ClockReading,
+    policy: &ClockPolicy,
+) -> EntryTime {
+    let (mut entries, mut anchors, _) = list_clock_readings(summaries.iter().copied());
+    let index = entries.partition_point(|entry| entry.sequence < sequence);
+    if entries.get(index).is_none_or(|entry| entry.sequence != sequence) {
+        let mut entry = ChainEntry::new(sequence, clocks, false);
+        // The time that stands for an anchor entry can precede that entry.
+        if let Some(next) = entries.get(index).filter(|next| next.boot == entry.boot) {
+            entry.monotonic_time = entry.monotonic_time.min(next.monotonic_time);
+        }
+        entries.insert(index, entry);
+        anchors.iter_mut().filter(|anchor| anchor.index >= index).for_each(|anchor| anchor.index += 1);
+    }
+    estimate_times(&entries, &anchors, policy).times[index]
 }
 
 /// Returns each boot whose clock readings in the ascending `summaries` contradict each other.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use cbb_format::{Seal, SealBody, SequenceRange};
+use cbb_format::{Seal, SealBody, SequenceRange, SourceDescription};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -27,7 +27,7 @@ pub struct Hole {
     pub first_sequence: u64,
     /// The sequence before that of the entry after the hole, or `u64::MAX` after the head of the chain.
     pub last_sequence: u64,
-    /// No missing entry is earlier.
+    /// No missing event is earlier.
     pub from: i64,
     /// No missing entry is later.
     pub to: i64,
@@ -62,6 +62,10 @@ pub struct PresenceRecord {
     /// What the recorder lacks of the window. With none, it attests that it holds every entry that `seals`
     /// span, and that none is an overflow.
     pub holes: Vec<Hole>,
+    /// Without `holes`: whether the recorder attests that it holds every entry up to a watermark after the window.
+    pub is_final: bool,
+    /// The sources of the window, as the recorder attests them.
+    pub sources: Vec<SourceDescription>,
     /// What the recorder's index adds to `seals`. No bundle holds this.
     pub indexed_absence: Option<IndexedAbsence>,
 }

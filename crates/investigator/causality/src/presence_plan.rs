@@ -3,10 +3,11 @@
 use cbb_format::{Seal, Summary, SummaryFlags, system};
 
 use crate::geometry::Overlap;
-use crate::narrowing::{has_branches, is_unclean_restart};
+use crate::narrowing::has_branches;
+use crate::presence_holes::StatedChain;
 use crate::{
-    ClockPolicy, Hole, IndexedAbsence, Interval, MAX_LINKING_ENTRIES, Narrowed, Presence, PresenceRecord, Region,
-    Window, estimate_summary_times, to_signed_time,
+    ClockPolicy, Closing, Hole, IndexedAbsence, Interval, MAX_LINKING_ENTRIES, Narrowed, Presence, PresenceRecord,
+    Region, Statement, StatementKind, Window, to_signed_time,
 };
 
 /// The number of summaries after a window that are tried for a seal which is certainly after it.
@@ -35,8 +36,12 @@ pub struct PoseNeighbours<'a> {
 pub struct PresencePlanner<'a> {
     /// In ascending order of first sequence.
     pub summaries: &'a [&'a Summary],
-    /// What the window needs of `summaries`.
+    /// What the window and the greatest delay after it need of `summaries`.
     pub narrowed: &'a Narrowed,
+    /// What follows `narrowed.bracketed` until the window is settled.
+    pub closing: &'a Closing,
+    /// The last summary with a source list before `narrowed.bracketed`.
+    pub last_source_list: Option<&'a Summary>,
     /// The selected window.
     pub window: Window,
     /// The robot's clock policy.
@@ -53,10 +58,11 @@ pub struct PresencePlanner<'a> {
 
 impl PresencePlanner<'_> {
     /// Returns the record that stands for the entries of `narrowed`, if the answer needs none of those.
-    /// `read_seal` returns the seal at a sequence.
+    /// `read_seal` returns the seal at a sequence, and `read_statements` some system entries of a summary.
     pub fn find_record<E>(
         &self,
         mut read_seal: impl FnMut(u64) -> Result<Seal, E>,
+        mut read_statements: impl FnMut(&Summary, StatementKind) -> Result<Vec<Statement>, E>,
     ) -> Result<Option<PresenceRecord>, E> {
         let run = self.get_run();
         let needed_flags = SummaryFlags(SummaryFlags::UNMERGED.0 | SummaryFlags::EXPIRED.0);
@@ -73,7 +79,13 @@ impl PresencePlanner<'_> {
         if self.neighbours.can_be_bridge || run.iter().any(is_needed) || candidates.clone().next().is_none() {
             return Ok(None);
         }
-        let Some((holes, runs)) = self.list_stored_runs() else {
+        let is_settled = self.narrowed.is_regular && self.closing.is_settled;
+        if !is_settled && !self.can_list_holes() {
+            return Ok(None);
+        }
+        let chain = StatedChain::read(self, &mut read_statements)?;
+        let holes = if is_settled { Vec::new() } else { chain.list_holes(&mut read_statements)? };
+        let Some(runs) = self.list_stored_runs(&holes) else {
             return Ok(None);
         };
         let mut record = PresenceRecord { holes, ..PresenceRecord::default() };
@@ -95,6 +107,9 @@ impl PresencePlanner<'_> {
             if matches!(region.locate_zone_intervals(&record.seals, record.indexed_absence), Presence::Outside(_))
                 && (is_missed || self.are_outer_lines_outside(region, &record.seals, &mut read_seal)?)
             {
+                let first_boot = record.seals[0].body.boot;
+                record.is_final = record.holes.is_empty() && chain.is_final(first_boot);
+                record.sources = chain.list_sources(first_boot);
                 return Ok(Some(record));
             }
         }
@@ -105,27 +120,35 @@ impl PresencePlanner<'_> {
         &self.summaries[self.narrowed.bracketed.clone()]
     }
 
-    /// Returns the holes of the window and the runs that are not after it, unless only entries can show what is missing.
-    fn list_stored_runs(&self) -> Option<(Vec<Hole>, Vec<StoredRun<'_>>)> {
-        let Narrowed { bracketed, overlapping, is_regular, .. } = self.narrowed;
-        if *is_regular {
-            let mut later = self.summaries[bracketed.end - 1..].iter().take(MAX_SEAL_CANDIDATES);
-            return Some((Vec::new(), vec![(0, later.find(|summary| self.is_sealed_after(summary))?)]));
-        }
+    /// Returns whether the summaries show all that is missing of the window. Otherwise only entries can.
+    fn can_list_holes(&self) -> bool {
         let irregular = [SummaryFlags::OVERFLOW, SummaryFlags::REDACTED, SummaryFlags::EXPIRED];
-        let is_irregular =
-            |it: &&Summary| it.first.boot != it.last.boot || irregular.iter().any(|&flag| it.flags.intersects(flag));
+        let has_irregular_flag = |it: &&Summary| irregular.iter().any(|&flag| it.flags.intersects(flag));
+        let summaries = Vec::from_iter(
+            self.summaries[..self.narrowed.bracketed.end].iter().copied().chain(&self.closing.summaries),
+        );
+        let is_opaque = |it: &&Summary| it.first.boot != it.last.boot || it.flags.intersects(SummaryFlags::EXPIRED);
+        (self.narrowed.is_regular || !self.get_run().iter().any(has_irregular_flag))
+            && !summaries[self.narrowed.bracketed.start..].iter().any(is_opaque)
+            && !has_branches(self.summaries)
+            && !has_branches(&summaries)
+    }
+
+    /// Returns the runs that need seals, given the `holes` of the window, unless the robot must be read.
+    fn list_stored_runs(&self, holes: &[Hole]) -> Option<Vec<StoredRun<'_>>> {
+        let Narrowed { bracketed, overlapping, is_regular, .. } = self.narrowed;
+        if holes.is_empty() {
+            let mut later = self.summaries[bracketed.end - 1..].iter().take(MAX_SEAL_CANDIDATES);
+            return Some(vec![(0, *later.find(|summary| *is_regular && self.is_sealed_after(summary))?)]);
+        }
         let entry_count: u64 = self.get_run().iter().map(|summary| summary.range.sequences.get_count()).sum();
-        if (!overlapping.is_empty() && entry_count < self.min_attested_entries)
-            || self.get_run().iter().any(is_irregular)
-            || has_branches(self.summaries)
-        {
+        if !overlapping.is_empty() && entry_count < self.min_attested_entries {
             return None;
         }
         let stored = &self.summaries[bracketed.start..overlapping.end.max(bracketed.start)];
         let runs = stored.chunk_by(|left, right| left.range.is_continued_by(&right.range));
         let runs = Vec::from_iter(runs.map(|run| (run[0].range.sequences.first, run[run.len() - 1])));
-        Some((self.list_holes(), runs)).filter(|(holes, runs)| !holes.is_empty() && !runs.is_empty())
+        Some(runs).filter(|runs| !runs.is_empty())
     }
 
     /// Adds a seal of each zone interval of `runs`, and returns whether `record` is then complete.
@@ -152,7 +175,7 @@ impl PresencePlanner<'_> {
         }
         record.seals.reverse();
         record.references.retain(|_| record.holes.is_empty());
-        Ok(!record.holes.is_empty() || record.spans_window(self.window, self.policy))
+        Ok(!record.holes.is_empty() || record.spans_window(self.window.add_max_delay(), self.policy))
     }
 
     /// Returns whether the lines that lead into and out of the zone intervals of `seals` miss `region`. The boxes
@@ -183,11 +206,13 @@ impl PresencePlanner<'_> {
         later.iter().copied().take_while(|it| it.last.boot == boot).find(|it| it.time_estimate.is_some())
     }
 
-    /// Returns whether the final seal of `summary` is certainly after the window.
+    /// Returns whether the final seal of `summary` is certainly after every entry whose event can be in the window.
     fn is_sealed_after(&self, summary: &Summary) -> bool {
         self.find_dated_summary(summary.last.boot, summary.range.sequences.last).is_some_and(|source| {
             let [from, to] = [source, summary].map(|it| to_signed_time(it.last.monotonic_time));
-            source.time_estimate.is_some_and(|it| self.policy.carry(it.into(), from, to).is_after(self.window))
+            source
+                .time_estimate
+                .is_some_and(|it| self.policy.carry(it.into(), from, to).is_after(self.window.add_max_delay()))
         })
     }
 
@@ -208,24 +233,5 @@ impl PresencePlanner<'_> {
                 && self.regions[region_index].can_poses_exclude(last_zone)
         };
         Some(IndexedAbsence { region_index, is_conclusive })
-    }
-
-    /// Returns the holes and the unclean restarts that overlap the window.
-    fn list_holes(&self) -> Vec<Hole> {
-        let (mut holes, mut next) = (Vec::new(), Hole::ALL);
-        let times = estimate_summary_times(self.summaries.iter().copied(), self.policy);
-        for (index, (summary, [start, end])) in self.summaries.iter().zip(times).enumerate() {
-            let sequences = summary.range.sequences;
-            if sequences.first > next.first_sequence
-                || (index > 0 && is_unclean_restart(self.summaries[index - 1], summary))
-            {
-                holes.push(Hole { last_sequence: sequences.first - 1, to: start.latest, ..next });
-            }
-            let last_zone = summary.last_zone.to_string();
-            next = Hole { first_sequence: sequences.last + 1, from: end.earliest, last_zone, ..Hole::ALL };
-        }
-        holes.push(next);
-        holes.retain(|hole| Interval::new(hole.from, hole.to).overlaps(self.window));
-        holes
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dependency, DependencySource, NodeId, TimeBasis, Track};
+use crate::{Dependency, DependencySource, EntryTime, NodeId, TimeBasis, Track};
 
 /// How a first entry relates to a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +58,13 @@ pub struct Relation {
 }
 
 /// Returns the relation of `first` to `second`. An entry's relation to itself is `Unknown`.
-pub fn relate(tracks: &[Track<'_>], first: NodeId, second: NodeId) -> Relation {
+/// `get_event_time` returns the bounds on the time at which the event of an entry happened.
+pub fn relate(
+    tracks: &[Track<'_>],
+    first: NodeId,
+    second: NodeId,
+    get_event_time: impl Fn(NodeId) -> EntryTime,
+) -> Relation {
     let directions = [
         (first, second, RelationKind::HappenedBefore, RelationKind::EarlierByTime),
         (second, first, RelationKind::HappenedAfter, RelationKind::LaterByTime),
@@ -71,10 +77,7 @@ pub fn relate(tracks: &[Track<'_>], first: NodeId, second: NodeId) -> Relation {
         }
     }
     for (earlier, later, _, kind) in directions {
-        let [earlier, later] = [earlier, later].map(|node| {
-            let (track, index) = (&tracks[node.track as usize], node.index as usize);
-            track.times[index].add_delay(track.entries[index].delay)
-        });
+        let [earlier, later] = [earlier, later].map(&get_event_time);
         if earlier.interval.latest < later.interval.earliest {
             let is_proven = earlier.proven.latest < later.proven.earliest;
             let basis = if is_proven { TimeBasis::Proven } else { earlier.basis.max(later.basis) };

@@ -215,7 +215,10 @@ impl Answer {
 
     /// Returns how `first` relates to `second`, along the loaded edges.
     pub fn relate(&self, first: EventId, second: EventId) -> Relation {
-        cbb_causality::relate(&self.list_tracks(), first, second)
+        cbb_causality::relate(&self.list_tracks(), first, second, |id| {
+            let (robot, branch) = self.table.get_branch(&self.robots, id.track);
+            robot.get_origin_time(branch, id.index as usize)
+        })
     }
 
     /// As [`cbb_causality::visit_ancestors`], for the loaded entries.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use cbb_causality::{ChainEntry, EntryKind, EntryTime, Timeline};
+use cbb_causality::{ChainEntry, EntryKind, EntryTime, EventDelay, LateEvents, Timeline};
 use cbb_format::system::{self, SystemEvent};
-use cbb_format::{ChainId, Hash, Header, SequenceRange, SequenceSet, StreamClass};
+use cbb_format::{ChainId, EntryDelay, Hash, Header, LossOrigin, SequenceRange, SequenceSet, StreamClass};
 use cbb_spill::SpillVec;
 
 use crate::BundleVersion;
@@ -39,6 +39,8 @@ pub(crate) struct Branch {
     pub entries: SpillVec<ChainEntry>,
     pub locations: SpillVec<Location>,
     pub timeline: Timeline,
+    /// The index and the delay of each entry whose own `delay` does not bound its event, in ascending order.
+    late_events: Vec<(usize, EventDelay)>,
     /// The sequence and the index of the first entry after each hole. Searching this short list
     /// touches far fewer cache lines than searching `entries`.
     run_starts: Vec<(u64, usize)>,
@@ -69,10 +71,31 @@ impl Branch {
         segments[location.segment as usize].decoded.get_hashes()[location.row as usize]
     }
 
-    /// Returns the bounds of the event of the entry at `index`.
+    #[inline]
+    fn get_event_delay(&self, index: usize) -> EventDelay {
+        match self.late_events.binary_search_by_key(&index, |(index, _)| *index) {
+            Ok(position) => self.late_events[position].1,
+            Err(_) => self.entries[index].delay.into(),
+        }
+    }
+
+    /// Returns the time that the chain states for the event of the entry at `index`. It decides the event's windows and sites.
     #[inline]
     pub fn get_event_time(&self, index: usize) -> EntryTime {
-        self.timeline.times[index].add_delay(self.entries[index].delay)
+        self.timeline.times[index].add_delay(EventDelay { is_bounded: true, ..self.get_event_delay(index) })
+    }
+
+    /// Like [`Self::get_event_time`], and without a lower bound if the event can be earlier than stated.
+    #[inline]
+    pub fn get_bounded_event_time(&self, index: usize) -> EntryTime {
+        self.timeline.times[index].add_delay(self.get_event_delay(index))
+    }
+
+    fn find_late_events(&mut self) {
+        let mut late_events = LateEvents::default();
+        let delays = self.entries.iter().map(|entry| (entry, late_events.add_entry(entry))).enumerate();
+        let delays = delays.filter(|(_, (entry, _))| entry.delay == EntryDelay::MAX);
+        self.late_events = delays.map(|(index, (_, delay))| (index, delay)).collect();
     }
 
     /// Returns whether the predecessor of the entry at `index` is loaded.
@@ -166,6 +189,9 @@ fn link_parts(
         }
     }
     linker.mark_system_entries();
+    if version >= BundleVersion::V4 {
+        linker.branches.iter_mut().for_each(Branch::find_late_events);
+    }
     Some(linker.branches)
 }
 
@@ -246,6 +272,7 @@ impl Linker<'_> {
             entries: SpillVec::with_capacity(capacity),
             locations: SpillVec::with_capacity(capacity),
             timeline: Timeline::default(),
+            late_events: Vec::new(),
             run_starts: Vec::new(),
         });
         self.branches.len() - 1
@@ -255,21 +282,23 @@ impl Linker<'_> {
         for LoadedSegment { segment, decoded, .. } in self.segments {
             let mut kinds = Vec::new();
             for (row, event) in decoded.get_system_events() {
+                let (time, has_sources) = (decoded.get_header(*row).monotonic_time, self.version >= BundleVersion::V4);
                 let kind = match event {
                     SystemEvent::Shutdown => EntryKind::Shutdown,
                     SystemEvent::Overflow { .. } => EntryKind::Overflow,
                     &SystemEvent::Loss { first_monotonic_time, boot_count, .. }
                         if boot_count == 0 || self.version >= BundleVersion::V3 =>
                     {
-                        let time = decoded.get_header(*row).monotonic_time;
-                        let age_ns = match self.version >= BundleVersion::V3 {
-                            true => time.saturating_sub_signed(first_monotonic_time.cast_signed()),
-                            false => time.saturating_sub(first_monotonic_time),
+                        let first_time = match self.version >= BundleVersion::V3 {
+                            true => first_monotonic_time.cast_signed(),
+                            false => cbb_causality::to_signed_time(first_monotonic_time),
                         };
-                        EntryKind::Loss {
-                            age_ms: age_ns.div_ceil(1_000_000).try_into().unwrap_or(u32::MAX),
-                            boot_count,
-                        }
+                        let source = LossOrigin::parse(decoded.get_entry(*row).source()).source;
+                        EntryKind::from_loss(time, first_time, boot_count, if has_sources { source } else { "" })
+                    }
+                    SystemEvent::Sources(_) if has_sources => EntryKind::Sources,
+                    SystemEvent::Watermark(watermark) if has_sources => {
+                        EntryKind::Watermark { lag_ms: EntryKind::round_lag(watermark.get_lag_ns(time)) }
                     }
                     _ => continue,
                 };

@@ -5,13 +5,15 @@ use cbb_causality::{
     TimeBasis, Window, find_missing_spans, find_presence_range,
 };
 use cbb_format::system::is_system_type;
-use cbb_format::{Seal, StreamClass};
+use cbb_format::{EntryDelay, Seal, SourceDescription, StreamClass};
 
 use crate::chain::{Branch, find_entry};
 use crate::fork_expiry::list_expired_spans;
 use crate::location::Locator;
 use crate::location_version_1::{is_selected_by_entries, is_selected_by_seals, read_silence};
-use crate::{BundleVersion, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, Incomplete, LastPose};
+use crate::{
+    BundleVersion, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, FindingRecord, Incomplete, LastPose,
+};
 
 /// The outcome for a robot that the selection must account for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +26,12 @@ pub(crate) struct Coverage {
     pub basis: TimeBasis,
     /// Whether an earlier version of the bundle claims that the robot is covered, although it had no quorum.
     pub is_withdrawn: bool,
+    /// Whether a watermark closes the window, so that only a source which contradicts it can withdraw the coverage.
+    pub is_final: bool,
+    /// The sources that the robot has listed for the window.
+    pub sources: Vec<SourceDescription>,
+    /// The losses in the window that contradict a watermark.
+    pub violations: Vec<FindingRecord>,
 }
 
 /// The verdict on a robot's location.
@@ -62,7 +70,15 @@ pub(crate) fn assess_coverage(
         return Ok(None);
     }
     let location = Location { presence: Presence::Unknown, is_selected: true, last_poses: Vec::new() };
-    let coverage = Coverage { location, missing: Vec::new(), basis: TimeBasis::Proven, is_withdrawn: false };
+    let coverage = Coverage {
+        location,
+        missing: Vec::new(),
+        basis: TimeBasis::Proven,
+        is_withdrawn: false,
+        is_final: false,
+        sources: Vec::new(),
+        violations: Vec::new(),
+    };
     let mut assessor = Assessor { robot, header, window: selection.window(), site_windows, coverage };
     match &robot.presence {
         None => assessor.assess_segments(),
@@ -79,7 +95,17 @@ pub(crate) fn assess_coverage(
     if header.version > BundleVersion::V1 {
         assessor.join_spans();
     }
+    assessor.coverage.is_final &= assessor.coverage.missing.is_empty();
     Ok(Some(assessor.coverage))
+}
+
+impl Coverage {
+    /// Returns how long after the window a boot without watermarks must go on. An event that was recorded up to the
+    /// greatest delay later can show the robot in the area, so a robot is not elsewhere before then.
+    pub fn get_delay_margin_ns(&self, version: BundleVersion) -> i64 {
+        let is_needed = version >= BundleVersion::V4 && !self.location.is_selected;
+        if is_needed { EntryDelay::MAX.to_nanoseconds() } else { 0 }
+    }
 }
 
 struct Assessor<'a> {
@@ -102,7 +128,7 @@ impl Assessor<'_> {
         let reason = Reason::ReplicasUnavailable;
         let parts = Vec::from_iter(self.coverage.missing.extract_if(.., |span| span.reason == reason));
         let last_zone = parts.into_iter().find_map(|span| span.last_zone).unwrap_or_default();
-        self.add_missing_span(MissingSpan { reason, span: self.window, previous_index: None }, &last_zone);
+        self.add_missing_span(MissingSpan::new(reason, self.window), &last_zone);
     }
 
     /// Adds what has expired of revoked keys, salvaged tails and replaced chains, whose events a query would list.
@@ -124,7 +150,7 @@ impl Assessor<'_> {
             }
         }
         for (span, last_zone) in spans {
-            self.add_missing_span(MissingSpan { reason: Reason::Expired, span, previous_index: None }, last_zone);
+            self.add_missing_span(MissingSpan::new(Reason::Expired, span), last_zone);
         }
     }
 
@@ -142,6 +168,7 @@ impl Assessor<'_> {
                 };
             if is_joined {
                 span.to = span.to.max(next.to);
+                span.sources.append(&mut next.sources);
             }
             is_joined
         });
@@ -163,6 +190,8 @@ impl Assessor<'_> {
 
     fn assess_segments(&mut self) {
         let robot = self.robot;
+        self.locate_by_entries();
+        let mut promises = Vec::new();
         // A robot without a registered chain is missing like a chain without entries.
         for chain_index in 0..robot.ordered_chains.len().max(1) {
             let trunk =
@@ -176,8 +205,16 @@ impl Assessor<'_> {
                 for (span, start) in
                     list_expired_spans(&Vec::from_iter(robot.list_sealed_branches(trunk.chain)), &status)
                 {
-                    let span = MissingSpan { reason: Reason::Expired, span, previous_index: None };
+                    let span = MissingSpan::new(Reason::Expired, span);
                     self.add_missing_span(span, start.map_or("", |location| robot.get_entry(location).zone()));
+                }
+            }
+            if let Some(trunk) = trunk.filter(|_| self.header.version >= BundleVersion::V4) {
+                let declarations = Vec::from_iter(spans.iter().filter_map(|span| span.declaring_index));
+                self.coverage.violations.extend(robot.list_watermark_violations(trunk, &declarations));
+                if !robot.has_successor_before(trunk, self.window) || !trunk.has_ended_before(self.window) {
+                    promises.extend(trunk.get_settled_times(status.delay_margin_ns).list_promises(self.window));
+                    self.coverage.sources.extend(robot.list_trunk_sources(trunk, self.window));
                 }
             }
             for mut span in spans {
@@ -185,16 +222,23 @@ impl Assessor<'_> {
                     span.reason = Reason::NotSealed;
                 }
                 let location = trunk.zip(span.previous_index).map(|(trunk, index)| trunk.locations[index]);
+                let row_count = self.coverage.missing.len();
                 self.add_missing_span(span, location.map_or("", |location| robot.get_entry(location).zone()));
+                let source = trunk.zip(span.declaring_index).map(|(trunk, index)| robot.get_lost_source(trunk, index));
+                if let Some(source) = source.filter(|it| !it.is_empty() && self.header.version >= BundleVersion::V4) {
+                    self.coverage.missing[row_count..].iter_mut().for_each(|row| row.sources = [source.into()].into());
+                }
             }
             self.coverage.basis = self.coverage.basis.max(get_bracket_basis(entries, times, self.window));
         }
+        self.coverage.is_final = !promises.is_empty() && promises.iter().all(|&has_watermarks| has_watermarks);
         if robot.has_wall_clock_bracket(self.window) {
-            self.add_missing_span(
-                MissingSpan { reason: Reason::TimeUnknown, span: self.window, previous_index: None },
-                "",
-            );
+            self.add_missing_span(MissingSpan::new(Reason::TimeUnknown, self.window), "");
         }
+    }
+
+    fn locate_by_entries(&mut self) {
+        let robot = self.robot;
         let (header, locator) = (self.header, Locator::new(robot, self.header, self.site_windows[0].from));
         self.coverage.location =
             Location::new(header, locator.locate(header.version), || is_selected_by_entries(robot, &header.selection));
@@ -227,7 +271,7 @@ impl Assessor<'_> {
             |verdict, seals| Location::new(header, verdict, || is_selected_by_seals(seals, &header.selection));
         if status.defects.iter().any(|defect| defect.reason == Reason::Fork) {
             // The seals show nothing about the other branch.
-            self.add_missing_span(MissingSpan { reason: Reason::Fork, span: self.window, previous_index: None }, "");
+            self.add_missing_span(MissingSpan::new(Reason::Fork, self.window), "");
             self.coverage.location = create_location(header.get_area().locate(|_, _| Presence::Unknown), &[]);
             return Ok(());
         }
@@ -245,8 +289,10 @@ impl Assessor<'_> {
         if let Some(first) = presence.holes.first() {
             self.add_holes(&presence.holes, first, &status);
         }
-        self.coverage.location =
-            create_location(presence.locate(&header.get_area(), self.window, &policy), &presence.seals);
+        // The seals must also span the entries whose delayed events can be in the window.
+        let window = if header.version >= BundleVersion::V4 { self.window.add_max_delay() } else { self.window };
+        self.coverage.location = create_location(presence.locate(&header.get_area(), window, &policy), &presence.seals);
+        (self.coverage.is_final, self.coverage.sources) = (presence.is_final, presence.sources.clone());
         let is_proven = !self.coverage.location.is_selected
             && (header.version > BundleVersion::V1 || presence.spans_window(self.window, &policy));
         is_proven.then_some(()).ok_or("they do not place the robot outside the selected area for the whole window")
@@ -255,7 +301,7 @@ impl Assessor<'_> {
     /// Adds the spans of `holes`. An attestation never makes a robot covered: if none is in a site window, `default` spans them all.
     /// The holes of a wider selection also attest that the rest of its window is stored.
     fn add_holes(&mut self, holes: &[Hole], default: &Hole, status: &ChainStatus) {
-        let describe = |hole: &Hole, span| MissingSpan { reason: hole.get_reason(status), span, previous_index: None };
+        let describe = |hole: &Hole, span| MissingSpan::new(hole.get_reason(status), span);
         for hole in holes {
             self.add_missing_span(describe(hole, Window { from: hole.from, to: hole.to }), &hole.last_zone);
         }
@@ -303,6 +349,7 @@ impl Assessor<'_> {
             started_at: chain.filter(|_| chain_index > 0).map_or(i64::MIN, |chain| chain.registered_at),
             earliest_event_time: chain.map_or(i64::MIN, |chain| self.robot.get_chain_start(self.header, chain.id).time),
             loss_policy: (self.header.version >= BundleVersion::V3).then(|| record.get_clock_policy(self.header)),
+            delay_margin_ns: self.coverage.get_delay_margin_ns(self.header.version),
             superseded_at: self.robot.ordered_chains.get(chain_index + 1).map(|next| next.registered_at),
             is_available: self.robot.is_available,
             defects,
@@ -321,6 +368,7 @@ impl Assessor<'_> {
                     from,
                     to,
                     last_zone,
+                    sources: Default::default(),
                 });
             }
         }

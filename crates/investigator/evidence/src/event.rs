@@ -138,6 +138,12 @@ impl<'a> Event<'a> {
 
     /// The tightest bounds on the true time.
     pub fn interval(&self) -> Interval {
+        self.branch.get_bounded_event_time(self.id.index as usize).interval
+    }
+
+    /// The bounds that decide the event's windows and sites. They are [`Event::interval`], unless the event was late
+    /// and no loaded entry states by how much.
+    pub fn stated_interval(&self) -> Interval {
         self.branch.get_event_time(self.id.index as usize).interval
     }
 
@@ -148,7 +154,7 @@ impl<'a> Event<'a> {
 
     /// The bounds on the true time that depend on no robot clock.
     pub fn proven_interval(&self) -> Interval {
-        self.branch.get_event_time(self.id.index as usize).proven
+        self.branch.get_bounded_event_time(self.id.index as usize).proven
     }
 
     /// What [`Event::interval`] depends on.

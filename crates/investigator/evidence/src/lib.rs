@@ -34,6 +34,7 @@ mod scope;
 mod segment;
 mod selection;
 mod skipped;
+mod sources;
 mod stream_planner;
 mod streamed;
 mod streamed_citation;

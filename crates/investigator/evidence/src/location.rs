@@ -271,8 +271,15 @@ impl<'a> Locator<'a> {
                         continue;
                     }
                 }
-                // The first entry after the window is the last that every route reads.
-                if is_strict && has_passed_window && get_vehicle(entry).is_some_and(|it| !vehicles.contains_key(it)) {
+                let event_time =
+                    if version >= BundleVersion::V4 { branch.get_event_time(index).interval } else { time };
+                let is_delayed = time.is_after(window) && !event_time.is_after(window);
+                // The first entry after the window is the last that every route reads, apart from delayed events.
+                if is_strict
+                    && has_passed_window
+                    && !is_delayed
+                    && get_vehicle(entry).is_some_and(|it| !vehicles.contains_key(it))
+                {
                     continue;
                 }
                 has_passed_window |= time.is_after(window);
@@ -293,7 +300,8 @@ impl<'a> Locator<'a> {
                 };
                 let point = self.get_pose(entry, time, version).map(Pose::get_position_mm);
                 tracker.add_report(LocationReport {
-                    time,
+                    time: event_time,
+                    is_delayed,
                     zone: if is_outdated { "" } else { entry.zone() },
                     point,
                     is_system: is_system_type(entry.event_type()),

@@ -1,5 +1,6 @@
 //! Decides which retained entries are in force during a window, and which of those can have been replaced unseen.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_causality::{EntryKind, Window};
@@ -12,6 +13,22 @@ use crate::{BundleVersion, DecodedRobot, EvidenceHeader, FindingRecord};
 
 /// The most types that one finding names.
 const MAX_NAMED_TYPES: usize = 8;
+
+/// Returns the text before and the text after ` instance=N` in `producer`, if a user id follows that.
+///
+/// Earlier agents numbered the processes of one command, and could give a restarted process another number.
+fn split_at_instance(producer: &str) -> Option<(&str, &str)> {
+    let (command, rest) = producer.rsplit_once(" instance=")?;
+    let user = rest.trim_start_matches(|character: char| character.is_ascii_digit());
+    (user.len() < rest.len() && user.starts_with(" uid=")).then_some((command, user))
+}
+
+/// Returns the part of `source` that identifies the producer of a retained entry.
+fn get_producer(source: &str, version: BundleVersion) -> Cow<'_, str> {
+    let producer = OriginalTimes::split_source(source).0;
+    let parts = split_at_instance(producer).filter(|_| version >= BundleVersion::V4);
+    parts.map_or(producer.into(), |(command, user)| [command, user].concat().into())
+}
 
 impl FindingRecord {
     /// Creates the recorder's statement that events of `chain` are missing before `sequence`.
@@ -55,7 +72,7 @@ impl DecodedRobot {
             for &index in self.indexes[branch_index].retained.iter().rev() {
                 let position = Position { branch: branch_index, index: index as usize };
                 let entry = self.get_entry(branch.locations[position.index]);
-                let key = (entry.event_type(), OriginalTimes::split_source(entry.source()).0);
+                let key = (entry.event_type(), get_producer(entry.source(), header.version));
                 let rank = (
                     chain_index,
                     entry.header().boot,
@@ -64,17 +81,17 @@ impl DecodedRobot {
                 );
                 if !branch.timeline.times[position.index].interval.is_before(window) {
                     positions.push(position);
-                } else if keys.insert(key) {
+                } else if keys.insert(key.clone()) {
                     if is_current && !is_tail {
                         positions.push(position);
-                        current_keys.insert((key, rank));
+                        current_keys.insert((key.clone(), rank));
                     }
                     let latest = earlier.entry(key).or_insert((rank, position));
                     *latest = if latest.0 < rank { (rank, position) } else { *latest };
                 }
             }
         }
-        earlier.retain(|key, (rank, _)| !current_keys.contains(&(*key, *rank)));
+        earlier.retain(|key, (rank, _)| !current_keys.contains(&(key.clone(), *rank)));
         positions.extend(earlier.into_values().map(|(_, position)| position));
         positions
     }
@@ -87,7 +104,9 @@ impl DecodedRobot {
             let mut positions = self.list_retained_context(header, window);
             positions.sort_by_key(|position| (position.branch, position.index));
             for positions in positions.chunk_by(|left, right| left.branch == right.branch) {
-                if let Some((cause, entries)) = self.find_unconfirmed_entries(positions, window) {
+                let lost = self.find_unconfirmed_entries(positions, window, header.selection.window());
+                let shared = self.find_shared_entries(positions, header.version);
+                for (cause, entries) in lost.into_iter().chain(shared) {
                     let (_, types) = unconfirmed.entry(positions[0].branch).or_insert((cause, BTreeMap::new()));
                     types.extend(entries.iter().map(|entry| (entry.header().sequence, entry.event_type())));
                 }
@@ -106,32 +125,70 @@ impl DecodedRobot {
                 last_sequence: entries.keys().next_back().copied(),
                 other_robot: None,
                 blames_robot: false,
-                detail: format!("the value in force is unknown for {names}{suffix}: {cause} after the listed entry"),
+                detail: format!("the value in force is unknown for {names}{suffix}: {cause}"),
                 reported_at: None,
             }
         };
         unconfirmed.into_iter().map(describe_branch).collect()
     }
 
+    /// Returns those of `positions`, which are of one branch, whose type another numbered process of the same command
+    /// has written too. The earlier process can still be running.
+    fn find_shared_entries(
+        &self,
+        positions: &[Position],
+        version: BundleVersion,
+    ) -> Option<(&'static str, Vec<LoadedEntry<'_>>)> {
+        let branch = &self.branches[positions[0].branch];
+        let mut sources = BTreeMap::<_, BTreeSet<_>>::new();
+        for &index in &self.indexes[positions[0].branch].retained {
+            let entry = self.get_entry(branch.locations[index as usize]);
+            let key = (entry.event_type(), get_producer(entry.source(), version));
+            sources.entry(key).or_default().insert(OriginalTimes::split_source(entry.source()).0);
+        }
+        let is_shared = |entry: &LoadedEntry<'_>| {
+            let key = (entry.event_type(), get_producer(entry.source(), version));
+            split_at_instance(entry.source()).is_some()
+                && !is_system_type(entry.event_type())
+                && sources.get(&key).is_some_and(|sources| sources.len() > 1)
+        };
+        let entries =
+            Vec::from_iter(positions.iter().map(|it| self.get_entry(branch.locations[it.index])).filter(is_shared));
+        (!entries.is_empty()).then_some(("several processes of one command have written it", entries))
+    }
+
     /// Returns those of the ascending `positions` of one branch that can have been replaced before `window`, with the cause.
     ///
-    /// Loaded entries do not show a hole outside the window, so the recorder states the last one as a finding.
+    /// Loaded entries do not show a hole before `selected_window`, so the recorder states the last one as a finding.
     fn find_unconfirmed_entries(
         &self,
         positions: &[Position],
         window: Window,
+        selected_window: Window,
     ) -> Option<(&'static str, Vec<LoadedEntry<'_>>)> {
         let branch = &self.branches[positions[0].branch];
         let entries = &branch.entries[..branch.count_entries_before(window)];
         let loss = entries.iter().rfind(|entry| entry.kind.follows_lost_events());
         let holes = self.iter_stated_discontinuities(branch.chain);
+        // A hole that ends between the start of the selected window and an arrival has no missing span.
+        let mut later_indexes = branch.count_entries_before(selected_window).max(1)..entries.len();
+        let loaded_hole_start =
+            later_indexes.rfind(|&index| !entries[index].is_linked).map(|index| entries[index - 1].sequence + 1);
         let (end, cause) = [
             loss.map(|entry| match entry.kind {
-                EntryKind::Recovery => (entry.sequence, "the robot restarted without a shutdown"),
-                _ => (entry.sequence, "the robot dropped events"),
+                EntryKind::Recovery => {
+                    (entry.sequence, "the robot restarted without a shutdown after the listed entry")
+                }
+                _ => (entry.sequence, "the robot dropped events after the listed entry"),
             }),
-            holes.clone().filter_map(|it| it.last_sequence).max().map(|sequence| (sequence, "entries are missing")),
-            (!self.can_be_current(branch, window)).then_some((u64::MAX, "the robot started another chain")),
+            holes
+                .clone()
+                .filter_map(|it| it.last_sequence)
+                .chain(loaded_hole_start)
+                .max()
+                .map(|sequence| (sequence, "entries are missing after the listed entry")),
+            (!self.can_be_current(branch, window))
+                .then_some((u64::MAX, "the robot started another chain after the listed entry")),
         ]
         .into_iter()
         .max()??;
@@ -146,7 +203,7 @@ impl DecodedRobot {
         let stated_recoveries = holes.clone().filter(|it| it.sequence.is_none()).filter_map(|it| it.last_sequence);
         let recovery_sequence = stated_recoveries.chain(recovery).max().unwrap_or(0);
         // After a hole, a confirmation can refer to a missing entry.
-        let hole_start = holes.filter_map(|it| it.sequence).max().unwrap_or(0);
+        let hole_start = holes.filter_map(|it| it.sequence).chain(loaded_hole_start).max().unwrap_or(0);
         let entries = Vec::from_iter(positions.iter().map(get_entry).filter(|entry| {
             let (sequence, event_type) = (entry.header().sequence, entry.event_type());
             // A robot replaces a refused schema with an empty one, so an overflow leaves none unconfirmed.

@@ -381,7 +381,8 @@ impl DecodedRobot {
             if is_matching && entry.subjects().len() > 0 {
                 index.with_subjects.push(entry_index);
             }
-            if entry.header().flags.retained && !time.interval.is_after(last_window) {
+            let retained_since = if header.version >= BundleVersion::V4 { event_interval } else { time.interval };
+            if entry.header().flags.retained && !retained_since.is_after(last_window) {
                 index.retained.push(entry_index);
             }
         }

@@ -1,11 +1,15 @@
 //! Entries that a node leaves unread, and what they contribute to the time bounds of others.
 
 use cbb_causality::{Anchor, ChainEntry, ClockPolicy, Timeline, estimate_times, to_signed_time};
-use cbb_format::{AnchorSummary, SequenceSet, Summary, SummaryFlags, system};
+use cbb_format::{AnchorSummary, SequenceSet, SourceList, Summary, SummaryFlags, loss, system, watermark};
 use cbb_spill::SpillVec;
 use serde::{Deserialize, Serialize};
 
 use crate::Receipt;
+
+/// A missing span starts at the last watermark of a run, so a run's last records with one are read. A query leaves out
+/// up to a second of entries that only one replica has yet.
+const KEPT_WATERMARK_COUNT: usize = 4;
 
 /// Stored entries of one chain on which no verdict depends, so that their absence is not a hole.
 /// Each range lies within one boot. A bundle holds them in parts.
@@ -29,13 +33,30 @@ impl SkippedEntries {
             && previous.last.hlc < next.first.hlc
     }
 
+    /// Returns, for each of the ascending `summaries`, whether no coverage and no time bound needs its entries.
+    pub fn list_skippable(summaries: &[&Summary]) -> Vec<bool> {
+        let (mut is_skippable, mut later_watermark_count) = (vec![false; summaries.len()], 0);
+        for index in (1..summaries.len().saturating_sub(1)).rev() {
+            let [previous, summary, next] = [index - 1, index, index + 1].map(|index| summaries[index]);
+            let has_watermark = |summary| watermark::find_min_lag_bound_ns(summary).is_some();
+            let is_linked = summary.range.is_continued_by(&next.range) && summary.last.boot == next.last.boot;
+            later_watermark_count =
+                if is_linked { later_watermark_count + usize::from(has_watermark(next)) } else { 0 };
+            is_skippable[index] = Self::can_skip([previous, summary, next])
+                && (!has_watermark(summary) || later_watermark_count >= KEPT_WATERMARK_COUNT);
+        }
+        is_skippable
+    }
+
     /// Returns whether `summary` links its neighbours regularly, and shows every clock reading of its entries.
-    pub fn can_skip([previous, summary, next]: [&Summary; 3]) -> bool {
+    fn can_skip([previous, summary, next]: [&Summary; 3]) -> bool {
         let has_type = |name| summary.has_type(name);
         // A summary lacks an anchor whose node key was unknown at ingest.
         let has_unknown_clocks = has_type(system::CLOCK) || (summary.anchors.is_empty() && has_type(system::ANCHOR));
         !has_unknown_clocks
             && !has_type(system::RECOVERY)
+            && !has_type(SourceList::TYPE)
+            && !loss::is_declared(summary)
             && [[previous, summary], [summary, next]].into_iter().all(Self::is_continued_regularly)
     }
 

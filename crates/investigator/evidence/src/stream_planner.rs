@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_causality::{ClockPolicy, EntryTime, EventRegion, estimate_end_times};
+use cbb_causality::{ClockPolicy, EntryTime, EventRegion, bound_watermark, estimate_end_times, has_watermark_promise};
 use cbb_format::system::{self, is_system_type};
 use cbb_format::{
-    DecodedSegment, EntryDelay, FormatError, NANOSECONDS_PER_SECOND, NameHash, RecordMetadata, Segment, SequenceRange,
-    SequenceSet, StoredRecord, Summary, SummaryFlags,
+    DecodedSegment, FormatError, NANOSECONDS_PER_SECOND, NameHash, RecordMetadata, Segment, SequenceRange, SequenceSet,
+    StoredRecord, Summary, SummaryFlags, watermark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -79,15 +79,15 @@ impl StreamPlanner {
                 && time.interval.latest < window.to
         };
         let (mut candidates, mut end) = (Vec::new(), 0);
-        for (index, [previous, record, next]) in (1..).zip(records.array_windows()) {
+        let is_skippable = SkippedEntries::list_skippable(&Vec::from_iter(records.iter().map(|it| &it.summary)));
+        for (index, [previous, record, _]) in (1..).zip(records.array_windows()) {
             let summary = &record.summary;
             end = end.max(previous.summary.range.sequences.last);
             let is_candidate = end < summary.range.sequences.first
                 && saved.covers(summary.range.sequences)
                 && is_inside(times[index - 1][1])
                 && is_inside(times[index + 1][0])
-                && SkippedEntries::can_skip([&previous.summary, summary, &next.summary])
-                && !cbb_format::loss::is_declared(summary);
+                && is_skippable[index];
             candidates.extend(is_candidate.then_some(index));
         }
         let has_last_zone = |region: &EventRegion| {
@@ -114,6 +114,7 @@ impl StreamPlanner {
                 || summary.flags != SummaryFlags::default()
                 || summary.citation_count != record.iter_citation_digests().len() as u64
                 || uncounted_types.iter().any(|name| summary.types.contains(name))
+                || watermark::find_min_lag_bound_ns(summary).is_some()
                 || (summary.citation_count > 0 && self.rare_types.iter().any(|name| summary.types.contains(name)))
                 || (summary.types.contains(&anchor_type) && span_ns >= SINGLE_ANCHOR_SPAN_NS)
         };
@@ -219,9 +220,14 @@ impl StreamPlanner {
     fn list_unneeded_entries(&self) -> SequenceSet {
         let (window, count) = (self.criteria.selected_window, self.records.len());
         let before = (0..self.times.partition_point(|[_, last]| last.interval.is_before(window))).rev();
-        let has_delay = self.records.iter().any(|record| record.summary.flags.intersects(SummaryFlags::DELAYED));
-        let delay = if has_delay { EntryDelay::MAX } else { EntryDelay::ZERO };
-        let after = self.times.partition_point(|[first, _]| !first.interval.add_delay(delay).is_after(window))..count;
+        // A boot with watermarks needs every entry up to one that is after the window.
+        let is_closing = |&index: &usize| {
+            bound_watermark(&self.records[index].summary, self.times[index][0]).is_some_and(|time| time > window.to)
+        };
+        let has_promise = self.records.iter().any(|record| has_watermark_promise(&record.summary));
+        let closing_index = if has_promise { (0..count).find(is_closing).unwrap_or(count) } else { 0 };
+        let first_after = self.times.partition_point(|[first, _]| !first.interval.is_after(window.add_max_delay()));
+        let after = first_after.max(closing_index)..count;
         let mut unneeded = Vec::new();
         for side in [Vec::from_iter(before), Vec::from_iter(after)] {
             let get_summary = |index: usize| &self.records[index].summary;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_causality::{Presence, Window};
-use cbb_format::{ChainId, FindingKind};
+use cbb_format::{ChainId, FindingKind, SourceDescription};
 use cbb_warning::Warning;
 use serde::{Serialize, Serializer};
 
@@ -25,6 +25,9 @@ pub struct Incomplete {
     pub to: i64,
     /// The zone of the last known entry before the span.
     pub last_zone: Option<String>,
+    /// The sources whose events the robot has declared as lost or late in the span.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub sources: BTreeSet<String>,
 }
 
 /// The coverage, findings and counts of an answer. All lists of robots are sorted by name.
@@ -61,6 +64,11 @@ pub struct AnswerSummary {
     pub unknown_types: Vec<String>,
     /// For each covered robot: what the two entries that bracket the window depend on.
     pub coverage_basis: BTreeMap<String, TimeBasis>,
+    /// For each covered robot: whether a signed watermark has passed the window. Otherwise the robot has only declared
+    /// no loss so far.
+    pub coverage_final: BTreeMap<String, bool>,
+    /// For each robot that lists its sources: those of the window. Coverage concerns no others.
+    pub sources: BTreeMap<String, Vec<SourceDescription>>,
     /// The number of listed events that are not context.
     pub event_count: usize,
     /// The number of context events.
@@ -121,7 +129,10 @@ impl AnswerSummary {
             if coverage.missing.is_empty() {
                 summary.covered.push(name.clone());
                 summary.coverage_basis.insert(name.clone(), coverage.basis);
+                summary.coverage_final.insert(name.clone(), coverage.is_final);
             }
+            summary.sources.extend((!coverage.sources.is_empty()).then(|| (name.clone(), coverage.sources.clone())));
+            summary.findings.extend_from_slice(&coverage.violations);
             summary.incomplete.extend_from_slice(&coverage.missing);
             let findings = robot.findings.iter().filter(|it| it.kind != FindingKind::RetainedUnconfirmed);
             summary.findings.extend(findings.cloned().chain(robot.list_unconfirmed_retained(header)));

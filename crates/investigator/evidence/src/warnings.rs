@@ -1,5 +1,6 @@
 //! The warnings of an evaluated selection.
 
+use cbb_format::{SourceDescription, SourceGuarantee, SourceTimeBasis};
 use cbb_warning::{Warning, WarningKind, format_count, format_names};
 
 use crate::{AnswerSummary, EvidenceHeader};
@@ -53,7 +54,48 @@ pub(crate) fn list_answer_warnings(header: &EvidenceHeader, summary: &AnswerSumm
         );
         warnings.push(Warning::new(WarningKind::ContextOmitted, message));
     }
+    warnings.extend(list_source_warnings(summary));
     warnings
+}
+
+/// Returns what the coverage and the intervals of `summary` rest on, where that is less than a signed watermark of
+/// sources that stamp their own events.
+fn list_source_warnings(summary: &AnswerSummary) -> impl Iterator<Item = Warning> {
+    let open_robots = Vec::from_iter(summary.coverage_final.iter().filter(|it| !it.1).map(|it| it.0));
+    let list_sources = |predicate: fn(&SourceDescription) -> bool| {
+        let sources = summary.sources.iter().flat_map(|(robot, sources)| sources.iter().map(move |it| (robot, it)));
+        Vec::from_iter(sources.filter(|(_, source)| predicate(source)))
+    };
+    let list_names = |sources: &[(&String, &SourceDescription)]| {
+        Vec::from_iter(sources.iter().map(|(robot, source)| format!("{} of {robot}", source.name)))
+    };
+    let delivering = list_sources(|source| source.guarantee == SourceGuarantee::Delivered);
+    let receiving = list_sources(|source| source.time_basis == SourceTimeBasis::Receipt);
+    let transits_ms = receiving.iter().map(|(_, source)| source.max_transit_ms).collect::<Option<Vec<_>>>();
+    let transit = match transits_ms.into_iter().flatten().max() {
+        Some(transit_ms) => format!("up to {transit_ms} ms earlier"),
+        None => "earlier".to_owned(),
+    };
+    let warnings = [
+        Warning::from_names(
+            WarningKind::CoverageNotFinal,
+            "The coverage of these robots is not final, because they signed no watermark and can still declare a loss",
+            &open_robots,
+        ),
+        Warning::from_names(
+            WarningKind::CoverageOfDeliveredMessages,
+            "These sources vouch only for the messages that reached them, so the last messages of a sporadic topic can be lost",
+            &list_names(&delivering),
+        ),
+        Warning::from_names(
+            WarningKind::DatedByReceipt,
+            &format!(
+                "These sources date an event by the receipt of its message, and the event can have happened {transit}"
+            ),
+            &list_names(&receiving),
+        ),
+    ];
+    warnings.into_iter().flatten()
 }
 
 fn describe_incomplete_robots(summary: &AnswerSummary) -> Option<Warning> {

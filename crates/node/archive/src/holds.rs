@@ -1,6 +1,8 @@
 //! Finds the records of one stream that holds keep.
 
-use cbb_causality::{ClockPolicy, MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES, Window, narrow_window};
+use cbb_causality::{
+    ClockPolicy, ClosingSearch, MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES, Narrowed, Window, narrow_window,
+};
 use cbb_format::{SequenceRange, SequenceSet, StreamKey, Summary, Timestamp};
 use cbb_storage::{StreamIndex, StreamStatus};
 
@@ -45,11 +47,14 @@ impl Context {
             }
         }
         for (window, policy) in plan.held_windows.get(&stream.robot).into_iter().flatten() {
-            let blocks = self.store.locate(vec![stream], window.from, window.to).await?.concat();
+            let blocks = self.store.locate(vec![stream], window.from, window.add_max_delay().to).await?.concat();
             self.hold_loss_declarations(&stream, &blocks, *window, &mut held).await?;
             if status.is_forked {
                 // The clocks of one branch do not date the entries of another.
                 blocks.iter().for_each(|block| held.payloads.insert(block.range.sequences));
+                let window = *window;
+                let find = move |index: &StreamIndex<'_>| index.find_proven_closing(window);
+                self.store.search_stream(&stream, find).await?.into_iter().for_each(|it| held.headers.insert(it));
             } else {
                 self.hold_window(&stream, &blocks, *window, policy, &mut held).await?;
             }
@@ -90,7 +95,7 @@ impl Context {
         policy: &ClockPolicy,
         held: &mut HeldEntries,
     ) -> Result<(), ArchiveError> {
-        let narrowed = narrow_window(&Vec::from_iter(blocks), window, policy);
+        let narrowed = narrow_window(&Vec::from_iter(blocks), window.add_max_delay(), policy);
         let (needed, inner_blocks) =
             (narrowed.to_sequence_set(), narrowed.overlapping.start + 1..narrowed.overlapping.end.saturating_sub(1));
         let mut parts = Vec::new();
@@ -100,7 +105,8 @@ impl Context {
                 false => parts.extend(self.store.read_summaries(stream, block.range.sequences).await?),
             }
         }
-        let narrowed = narrow_window(&Vec::from_iter(&parts), window, policy);
+        let narrowed = narrow_window(&Vec::from_iter(&parts), window.add_max_delay(), policy);
+        self.hold_closing(stream, &Vec::from_iter(&parts), &narrowed, window, policy, held).await?;
         narrowed.to_sequence_set().get_ranges().iter().for_each(|range| held.headers.insert(*range));
         let bracketed = &parts[narrowed.bracketed];
         bracketed.iter().for_each(|part| held.payloads.insert(part.range.sequences));
@@ -137,6 +143,35 @@ impl Context {
             let records = self.read_overlap(stream, &block, later).await?;
             records.into_iter().find(has_pose).inspect(|record| held.headers.insert(record.range.sequences));
         }
+        Ok(())
+    }
+
+    /// Adds the records from the bracket of `narrowed` to the watermark that settles `window`, and their anchors.
+    /// Retention deletes no source list, which is a retained entry.
+    async fn hold_closing(
+        &self,
+        stream: &StreamKey,
+        parts: &[&Summary],
+        narrowed: &Narrowed,
+        window: Window,
+        policy: &ClockPolicy,
+        held: &mut HeldEntries,
+    ) -> Result<(), ArchiveError> {
+        let start = parts[narrowed.bracketed.clone()].first().map_or(0, |part| part.range.sequences.first);
+        let last_source_list =
+            self.store.search_stream(stream, move |index| index.find_last_source_list(start)).await?;
+        let mut search = ClosingSearch::new(parts, narrowed, last_source_list.as_deref(), window, policy);
+        while let Some(later) = search.get_next_sequence().map(|first| SequenceRange::new(first, u64::MAX))
+            && let Some(block) = self.store.find_first_block(stream, later, |_| true).await?
+        {
+            self.read_overlap(stream, &block, later).await?.into_iter().for_each(|record| search.add_summary(record));
+            // The block is ignored unless its records were unreadable.
+            search.add_summary(block);
+        }
+        let records = SequenceSet::from_iter(search.finish().summaries.iter().map(|record| record.range.sequences));
+        records.get_ranges().iter().for_each(|&range| held.headers.insert(range));
+        let find = move |index: &StreamIndex<'_>| index.find_anchors(records.get_ranges());
+        self.store.search_stream(stream, find).await?.into_iter().for_each(|range| held.headers.insert(range));
         Ok(())
     }
 

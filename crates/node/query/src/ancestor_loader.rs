@@ -109,7 +109,8 @@ pub(crate) async fn load_ancestors(
         let ancestry = Ancestry::new(&answer, find_event(&answer)?, options);
         let listed = ancestry.listed.iter().map(|id| answer.get_event_by_id(*id));
         // What led to an event of another site is not the caller's to know.
-        let listed = Vec::from_iter(listed.filter(|it| session.sites.overlaps(it.robot_record(), it.interval())));
+        let listed =
+            Vec::from_iter(listed.filter(|it| session.sites.overlaps(it.robot_record(), it.stated_interval())));
         let max_count = session.options.count_memory_entries() / MEMORY_SHARE;
         let spare_count = max_count.saturating_sub(loader.count_entries());
         let is_complete = reads.plan_round(&ancestry, &listed, lookback, spare_count);

@@ -182,7 +182,7 @@ impl RelationFields {
                 "The last event can have been recorded late, so it can have happened before the others.",
             ),
             (
-                self.time_basis.is_some(),
+                self.time_basis.is_some() && answer.get_header().version < cbb_evidence::BundleVersion::V4,
                 WarningKind::TimeUncertain,
                 "Inside an overflow span, an event that waited can precede its bounds.",
             ),
@@ -360,14 +360,19 @@ impl Session {
                 entries.insert(chain.id, SequenceRange::new(reference.sequence, reference.sequence), u32::MAX);
             }
         }
+        // Only a relation by time depends on the transit that a source states.
+        loader.scope.needs_source_lists = references.len() > 1;
         loader.load_entries(entries).await?;
+        loader.scope.needs_source_lists = false;
         let answer = loader.take_snapshot().await?;
         for reference in references {
             match reference.resolve(&answer) {
                 Err(QueryError::NotFound(cause)) if !loader.header.is_fork_absence_confirmed => {
                     Err(QueryError::Unavailable(format!("too few replicas answered, and {cause}")))
                 }
-                Ok(it) if !self.sites.overlaps(it.robot_record(), it.interval()) => Err(QueryError::OutsideScope),
+                Ok(it) if !self.sites.overlaps(it.robot_record(), it.stated_interval()) => {
+                    Err(QueryError::OutsideScope)
+                }
                 result => result,
             }?;
         }

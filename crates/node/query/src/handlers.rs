@@ -40,7 +40,14 @@ pub(crate) fn register_handlers(
     replica: Replica,
     verdicts: Verdicts,
 ) {
-    let service = Arc::new(Service { platform, store, node: mesh.get_node_id(), control, verdicts });
+    let service = Arc::new(Service {
+        platform,
+        store,
+        node: mesh.get_node_id(),
+        control,
+        verdicts,
+        source_lists: Arc::default(),
+    });
     let handlers = Arc::new(Handlers { service, replica });
     handlers.register_quorum_read(mesh, |service, read: IndexLookup| async move { service.look_up_index(read).await });
     handlers.register_quorum_read(mesh, |service, read: FindNames| async move { service.find_names(read).await });

@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use cbb_causality::{ClockPolicy, OverlapCache, PresencePlanner, Window, estimate_summary_times, list_undated_entries};
+use cbb_causality::{
+    ClockPolicy, Closing, OverlapCache, PresencePlanner, Statement, StatementKind, Window, estimate_summary_times,
+    list_undated_entries,
+};
 use cbb_evidence::SkippedEntries;
 use cbb_format::{
     NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags, TimeInterval,
@@ -19,10 +22,10 @@ use crate::pose_search::PoseSearch;
 use crate::presence_proof::{FetchedSeal, LookupInterrupt, PresenceProof};
 use crate::retained_search::add_retained;
 use crate::service::{Service, ServiceError, concatenate_records, get_holding_status};
+use crate::statements::{SourceListCache, StatementReader, StatementRequest};
 use crate::type_filter::TypeFilter;
 use crate::window_search::{
-    Block, add_max_delay, find_delayed_blocks, find_proven_range, has_later_delay, list_summaries, locate_window,
-    narrow_to_records,
+    Block, find_delayed_blocks, find_proven_range, has_later_delay, list_summaries, locate_window, narrow_to_records,
 };
 use crate::zone_search::{ZoneChange, find_zone_change};
 
@@ -58,6 +61,7 @@ struct Subject {
     /// The result of [`find_later_start`].
     later_start: Option<i64>,
     fetched_seals: Vec<FetchedSeal>,
+    fetched_statements: Vec<(StatementRequest, Vec<Statement>)>,
 }
 
 /// What the lookups of all streams of one request share.
@@ -66,22 +70,37 @@ struct LookupContext {
     /// One for each region of the area.
     caches: [OverlapCache; 2],
     attached_bytes: AtomicUsize,
+    source_lists: Arc<SourceListCache>,
 }
 
 /// What the index alone tells of a [`Subject`].
 enum Outcome {
     /// It is a bystander that does not concern the result.
     Irrelevant,
-    /// As [`LookupInterrupt::MissingSeal`].
-    MissingSeal(u64),
+    /// The lookup must run again with something that the index does not have.
+    Interrupted(Supplement),
     Found(StreamLookup),
+}
+
+/// What a repeated lookup gets.
+enum Supplement {
+    /// As [`LookupInterrupt::MissingSeal`].
+    Seal(u64),
+    /// As [`LookupInterrupt::MissingStatements`].
+    Statements(StatementRequest),
+    /// Nothing, and it must name the entries in place of a proof.
+    None,
 }
 
 impl Service {
     pub(crate) async fn look_up_index(&self, request: IndexLookup) -> Result<Vec<Vec<StreamLookup>>, ServiceError> {
         let scope = &request.scope;
-        let context =
-            Arc::new(LookupContext { scope: scope.clone(), caches: Default::default(), attached_bytes: 0.into() });
+        let context = Arc::new(LookupContext {
+            scope: scope.clone(),
+            caches: Default::default(),
+            attached_bytes: 0.into(),
+            source_lists: self.source_lists.clone(),
+        });
         let deadline = tokio::time::Instant::now() + ARCHIVE_TIMEOUT;
         let is_long = scope.window.to.saturating_sub(scope.window.from) > MAX_UNCHECKED_WINDOW_NS;
         let mut reply: Vec<Vec<StreamLookup>> = request.robots.iter().map(|_| Vec::new()).collect();
@@ -107,6 +126,7 @@ impl Service {
                     status,
                     later_start,
                     fetched_seals: Vec::new(),
+                    fetched_statements: Vec::new(),
                 });
             }
         }
@@ -117,7 +137,10 @@ impl Service {
             let (context, arguments) = (context.clone(), shared.clone());
             let look_up = move |index: &StreamIndex<'_>, subject_index: &usize| {
                 look_up_stream(index, &context, &arguments[*subject_index]).or_else(|interrupt| match interrupt {
-                    LookupInterrupt::MissingSeal(sequence) => Ok(Outcome::MissingSeal(sequence)),
+                    LookupInterrupt::MissingSeal(sequence) => Ok(Outcome::Interrupted(Supplement::Seal(sequence))),
+                    LookupInterrupt::MissingStatements(request) => {
+                        Ok(Outcome::Interrupted(Supplement::Statements(request)))
+                    }
                     LookupInterrupt::Index(interrupt) => Err(interrupt),
                 })
             };
@@ -128,15 +151,15 @@ impl Service {
                 let mut lookup = match outcome {
                     Outcome::Irrelevant if unreadable.is_empty() => continue,
                     Outcome::Irrelevant => describe_stream(&subject.status, Some(StreamSearch::default())),
-                    Outcome::MissingSeal(sequence) => {
-                        repetitions.push(self.add_seal(subject.clone(), Some(sequence)));
+                    Outcome::Interrupted(supplement) => {
+                        repetitions.push(self.add_supplement(subject.clone(), supplement));
                         continue;
                     }
                     Outcome::Found(lookup) => lookup,
                 };
                 // Seals cannot stand for entries that the search did not see.
                 if !unreadable.is_empty() && lookup.search.as_ref().is_some_and(|search| search.is_absence) {
-                    repetitions.push(self.add_seal(subject.clone(), None));
+                    repetitions.push(self.add_supplement(subject.clone(), Supplement::None));
                     continue;
                 }
                 if let Some(search) = lookup.search.as_mut().filter(|search| search.presence.is_none()) {
@@ -158,15 +181,22 @@ impl Service {
         Ok(reply)
     }
 
-    /// Returns `subject` with the seal at `sequence`, or with a need of entries if there is no such seal.
-    async fn add_seal(&self, mut subject: Subject, sequence: Option<u64>) -> Result<Subject, ServiceError> {
-        let seal = match sequence {
-            Some(sequence) => skip_unreadable(self.fetch_seal(subject.status.key, sequence).await)?.flatten(),
-            None => None,
+    /// Returns `subject` with `supplement`, or with a need of entries if that cannot be read.
+    async fn add_supplement(&self, mut subject: Subject, supplement: Supplement) -> Result<Subject, ServiceError> {
+        let stream = subject.status.key;
+        let added = match supplement {
+            Supplement::Seal(sequence) => {
+                let seal = skip_unreadable(self.fetch_seal(stream, sequence).await)?.flatten();
+                seal.map(|seal| subject.fetched_seals.push(seal))
+            }
+            Supplement::Statements(request) => {
+                let statements = skip_unreadable(self.fetch_statements(stream, request).await)?.flatten();
+                statements.map(|statements| subject.fetched_statements.push((request, statements)))
+            }
+            Supplement::None => None,
         };
-        match seal {
-            Some(seal) => subject.fetched_seals.push(seal),
-            None => subject.robot.need = Need::Window { accepts_seals: false },
+        if added.is_none() {
+            subject.robot.need = Need::Window { accepts_seals: false };
         }
         Ok(subject)
     }
@@ -272,10 +302,21 @@ fn look_up_entries(
     index: &StreamIndex<'_>,
     status: &StreamStatus,
     need: &ChainNeed,
+    needs_source_lists: bool,
 ) -> Result<StreamSearch, SearchInterrupt> {
     let held: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
     let mut needed = need.sequences.intersect(&held);
     let mut extra_ranges = index.find_anchors(needed.get_ranges())?;
+    for range in needed.get_ranges().iter().filter(|_| needs_source_lists) {
+        // The lists of one block can be on both sides of the entry.
+        let last = index.find_last_source_list(range.first)?;
+        let previous = last.as_ref().map(|it| index.find_last_source_list(it.range.sequences.first)).transpose()?;
+        for block in last.into_iter().chain(previous.flatten()) {
+            let records = index.split_block(&block).unwrap_or_else(|| vec![Summary::clone(&block)]);
+            extra_ranges
+                .extend(records.iter().filter(|it| StatementKind::SourceLists.is_in(it)).map(|it| it.range.sequences));
+        }
+    }
     let get_last = |set: &SequenceSet| set.get_ranges().last().map(|range| range.last);
     if get_last(&need.sequences) > get_last(&held) {
         let head = index.find_last_block(SequenceRange::ALL, |summary| summary.last.boot > need.min_boot)?;
@@ -311,7 +352,7 @@ fn look_up_stream(
     context: &LookupContext,
     subject: &Subject,
 ) -> Result<Outcome, LookupInterrupt> {
-    let (Subject { robot, status, .. }, LookupContext { scope, caches, attached_bytes }) = (subject, context);
+    let (Subject { robot, status, .. }, LookupContext { scope, attached_bytes, .. }) = (subject, context);
     if let Some(start) = subject.later_start
         && !is_later_chain_needed(index, scope, robot, start)?
     {
@@ -320,11 +361,11 @@ fn look_up_stream(
     let found = match &robot.need {
         Need::Entries(chains) => {
             let need = chains.iter().find(|need| need.chain == status.key.chain);
-            need.map(|need| look_up_entries(index, status, need)).transpose()?.map(Some)
+            need.map(|need| look_up_entries(index, status, need, scope.needs_source_lists)).transpose()?.map(Some)
         }
         Need::Ranges => Some(None),
         _ if subject.is_delegated && is_settled(index, status, scope)? => Some(None),
-        _ => look_up_window(index, scope, caches, subject)?.map(Some),
+        _ => look_up_window(index, context, subject)?.map(Some),
     };
     let Some(mut search) = found else {
         return Ok(Outcome::Irrelevant);
@@ -368,9 +409,8 @@ fn is_settled(index: &StreamIndex<'_>, status: &StreamStatus, scope: &Scope) -> 
 /// Returns what `subject` needs of the window, unless it does not concern the result.
 fn look_up_window(
     index: &StreamIndex<'_>,
-    scope: &Scope,
-    caches: &[OverlapCache],
-    Subject { robot: subject, status, fetched_seals, .. }: &Subject,
+    LookupContext { scope, caches, source_lists, .. }: &LookupContext,
+    Subject { robot: subject, status, fetched_seals, fetched_statements, .. }: &Subject,
 ) -> Result<Option<StreamSearch>, LookupInterrupt> {
     let concerns_result = |summary: &Summary| {
         summary.flags.intersects(SummaryFlags::UNMERGED)
@@ -382,15 +422,18 @@ fn look_up_window(
         return Ok(None);
     }
     let policy = scope.get_clock_policy(subject.enrolled_at);
+    // A delayed event can place the robot in the area, so its location needs the entries up to the greatest delay.
+    let is_accountable = matches!(subject.need, Need::Window { .. });
+    let bracketed_window = if is_accountable { scope.window.add_max_delay() } else { scope.window };
     let (blocks, narrowed) = match subject.need {
         Need::ProvenWindow => {
-            let ranges = index.find_proven_ranges(scope.window.get_min_receipt(), add_max_delay(scope.window).to)?;
+            let ranges = index.find_proven_ranges(scope.window.get_min_receipt(), scope.window.add_max_delay().to)?;
             (index.collect_blocks(&ranges, |_| true)?.into_iter().map(Block::Stored).collect(), Default::default())
         }
-        _ => locate_window(index, scope.window, &policy)?,
+        _ => locate_window(index, bracketed_window, &policy)?,
     };
     let summaries = list_summaries(&blocks);
-    let delayed_blocks = find_delayed_blocks(index, scope.window, &policy)?;
+    let delayed_blocks = if is_accountable { Vec::new() } else { find_delayed_blocks(index, scope.window, &policy)? };
     let iter_overlapping = || summaries[narrowed.overlapping.clone()].iter().copied().chain(&delayed_blocks);
     if is_bystander && !iter_overlapping().any(concerns_result) {
         return Ok(None);
@@ -425,16 +468,29 @@ fn look_up_window(
     let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
         && status.key.class == StreamClass::Sealed
         && losses.is_empty()
-        && delayed_blocks.iter().all(|summary| summary.subjects.is_empty())
         && !lacks_loss_declaration
         && zone_change.as_ref().is_none_or(|change| change.is_after_move)
         && !has_branches;
     let placement = Window { from: subject.moved_at, to: subject.left_at };
     regions.iter_mut().zip(caches).for_each(|(region, cache)| region.set_cache(cache.clone()));
     let poses = PoseSearch::new(index, status, &regions, placement, if needs_window { run } else { &[] })?;
+    let is_sealed = status.key.class == StreamClass::Sealed;
+    let find_closing =
+        |summaries: &[&Summary], narrowed, splits_blocks| match needs_window && is_sealed && !has_branches {
+            true => index.find_closing(summaries, narrowed, scope.window, &policy, splits_blocks),
+            false => Ok(Closing::default()),
+        };
+    let can_be_absent = accepts_seals && !regions.is_empty();
+    let closing = if can_be_absent { find_closing(&summaries, &narrowed, false)? } else { Closing::default() };
+    let last_source_list = match run.first().filter(|_| can_be_absent) {
+        Some(first) => index.find_last_source_list(first.range.sequences.first)?,
+        None => None,
+    };
     let planner = PresencePlanner {
         summaries: &summaries,
         narrowed: &narrowed,
+        closing: &closing,
+        last_source_list: last_source_list.as_deref(),
         window: scope.window,
         policy: &policy,
         regions: &regions,
@@ -442,19 +498,19 @@ fn look_up_window(
         min_attested_entries: scope.min_attested_entries,
         needs_proof: scope.needs_proofs,
     };
-    let search = StreamSearch {
-        spans_window: narrowed.is_regular,
-        accepts_tail: !scope.types.is_empty(),
-        ..StreamSearch::default()
-    };
-    if accepts_seals && let Some(proof) = PresenceProof::find(index, &planner, &subject.revocations, fetched_seals)? {
+    let search = StreamSearch { accepts_tail: !scope.types.is_empty(), ..StreamSearch::default() };
+    let statements = StatementReader { index, cache: source_lists, fetched: fetched_statements };
+    if can_be_absent
+        && let Some(proof) = PresenceProof::find(index, &planner, &subject.revocations, fetched_seals, &statements)?
+    {
         let seals = proof.iter_seals().map(|seal| SequenceRange::new(seal.body.sequence, seal.body.sequence));
-        let needed = run.iter().map(|summary| summary.range.sequences).chain(seals).collect();
-        return Ok(Some(StreamSearch { needed, is_absence: true, presence: Some(proof), ..search }));
+        let needed = run.iter().copied().chain(&closing.summaries).map(|it| it.range.sequences).chain(seals).collect();
+        let spans_window = narrowed.is_regular && closing.is_settled;
+        return Ok(Some(StreamSearch { needed, spans_window, is_absence: true, presence: Some(proof), ..search }));
     }
     let is_proven_window = matches!(subject.need, Need::ProvenWindow);
     let is_read = !is_proven_window;
-    let refined = is_read.then(|| narrow_to_records(index, &blocks, &narrowed, scope.window, &policy)).flatten();
+    let refined = is_read.then(|| narrow_to_records(index, &blocks, &narrowed, bracketed_window, &policy)).flatten();
     let (parts, narrowest) = match &refined {
         Some((records, refined)) => (Vec::from_iter(records), refined),
         None => (summaries.clone(), &narrowed),
@@ -470,6 +526,12 @@ fn look_up_window(
         undated = Some(undated).filter(|it| it.get_count() > scope.max_undated_entries).unwrap_or_default();
         needed = needed.subtract(&undated);
     }
+    let closing = find_closing(&parts, narrowest, true)?;
+    let closing_ranges = match is_sealed && (is_proven_window || (needs_window && has_branches)) {
+        true => index.find_proven_closing(scope.window)?,
+        false => closing.summaries.iter().map(|summary| summary.range.sequences).collect(),
+    };
+    let closing_ranges = SequenceSet::from(closing_ranges);
     let mut skippable = SkippedEntries::default();
     if !scope.types.is_empty() && is_read && losses.is_empty() && undated.is_empty() && !has_branches {
         let filter = TypeFilter { types: &scope.types, window: scope.window, policy: &policy };
@@ -490,13 +552,14 @@ fn look_up_window(
         ranges.extend(run.first().map(|first| SequenceRange::new(first.range.sequences.first, start)));
         index.find_anchors(&ranges)?.into_iter().chain(ranges).for_each(|range| needed.insert(range));
     }
-    let delayed = SequenceSet::from_iter(delayed_blocks.iter().map(|it| it.range.sequences)).subtract(&undated);
+    let delayed = delayed_blocks.iter().map(|it| it.range.sequences).chain(closing_ranges.get_ranges().iter().copied());
+    let delayed = SequenceSet::from_iter(delayed).subtract(&undated);
     index.find_anchors(delayed.get_ranges())?.iter().chain(delayed.get_ranges()).for_each(|it| needed.insert(*it));
     // Entries after a deleted beacon from after the window can have lost their anchors, and would then seem to be in it.
     // A retired robot, which accepts no seals, needs them to show that it went on recording.
     if let Some(last) = run.last().filter(|it| it.flags.intersects(SummaryFlags::EXPIRED) && !has_branches)
         && matches!(subject.need, Need::Window { accepts_seals: true })
-        && last.anchors.iter().any(|anchor| anchor.proven_earliest > add_max_delay(scope.window).to)
+        && last.anchors.iter().any(|anchor| anchor.proven_earliest > scope.window.add_max_delay().to)
     {
         needed.remove(SequenceRange::new(last.range.sequences.last + 1, SequenceRange::ALL.last));
     }
@@ -505,7 +568,10 @@ fn look_up_window(
     if needs_window && subject.needs_genesis {
         needed.insert(SequenceRange::new(0, 0));
     }
-    let tombstones = crate::expiry::shrink_tombstones(&mut needed, &summaries);
+    let tombstones = crate::expiry::shrink_tombstones(
+        &mut needed,
+        &Vec::from_iter(summaries.iter().copied().chain(&closing.summaries)),
+    );
     let is_stored = |summary: &Summary| !summary.flags.intersects(SummaryFlags::EXPIRED);
     if matches!(subject.need, Need::OutOfService) && !run.iter().copied().all(is_stored) {
         // Only an entry shows that the robot went on recording, and retention keeps the last one of a branch.
@@ -527,7 +593,7 @@ fn look_up_window(
         lacks_loss_declaration,
         has_subjects: iter_overlapping().any(|summary| !summary.subjects.is_empty()),
         needed,
-        spans_window: search.spans_window && undated.is_empty(),
+        spans_window: narrowed.is_regular && (closing.is_settled || !needs_window || !is_sealed) && undated.is_empty(),
         undated,
         skippable,
         ..search

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use cbb_causality::{ClockPolicy, Interval, Window};
+use cbb_causality::{ClockPolicy, Interval, Window, has_watermark_promise};
 use cbb_format::{RobotId, SequenceRange, StreamKey, Summary, SummaryFlags};
 use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex, StreamStatus};
 use futures::StreamExt;
@@ -15,7 +15,7 @@ use crate::filter::EventFilter;
 use crate::messages::QuorumRead;
 use crate::scan::{MAX_CONCURRENT_STREAMS, SCAN_DURATION, ScannedRobot, estimate_block_times};
 use crate::service::{Service, ServiceError};
-use crate::window_search::find_proven_range;
+use crate::window_search::{find_proven_range, list_summaries, locate_window};
 
 /// A replica replies once it has this many times of a stream, since one missing span names the robot.
 const MAX_TIMES_PER_REPLY: usize = 16;
@@ -123,10 +123,21 @@ fn list_breaks(
     if status.is_forked
         || status.ranges.len() > 1
         || index.find_last_block(SequenceRange::ALL, cbb_format::loss::is_declared)?.is_some()
+        || awaits_watermark(index, window, policy)?
     {
         breaks.push(Interval::new(window.to, window.to));
     }
     Ok(breaks)
+}
+
+/// Returns whether the stream has promised watermarks, and the index does not show one that settles `window`.
+fn awaits_watermark(index: &StreamIndex<'_>, window: Window, policy: &ClockPolicy) -> Result<bool, SearchInterrupt> {
+    if index.find_last_block(SequenceRange::ALL, has_watermark_promise)?.is_none() {
+        return Ok(false);
+    }
+    let end = Window { from: window.to, ..window };
+    let (blocks, narrowed) = locate_window(index, end, policy)?;
+    Ok(!index.find_closing(&list_summaries(&blocks), &narrowed, end, policy, false)?.is_settled)
 }
 
 /// Finds the first block of `sequences` with a restart, an overflow or an expiry that can hide a match.

@@ -67,6 +67,7 @@ mod session;
 mod shard_client;
 mod site_scan;
 mod slots;
+mod statements;
 mod stream_service;
 mod streaming;
 mod streams;

@@ -81,6 +81,7 @@ impl<'a> Loader<'a> {
             circle: selection.near,
             maps: if selection.has_area() { site.list_zone_maps(selection.from, selection.to) } else { Vec::new() },
             needs_proofs: false,
+            needs_source_lists: false,
             subjects: selection.robots.iter().map(|name| NameHash::new(name)).collect(),
             // Any entry can decide where a robot was.
             types: match session.is_listing && !selection.has_area() {

@@ -69,6 +69,8 @@ pub(crate) struct Scope {
     pub(crate) maps: Vec<Arc<ZoneMap>>,
     /// Whether an absence must follow from seals or entries, because a bundle will hold it.
     pub(crate) needs_proofs: bool,
+    /// Whether single entries come with the source list that was in force for each.
+    pub(crate) needs_source_lists: bool,
     /// The robots that the selection names; empty if it names none.
     pub(crate) subjects: Vec<NameHash>,
     /// The selected types, if records without them may be skipped; otherwise empty.

@@ -21,7 +21,6 @@ use crate::presence_proof::PresenceProof;
 use crate::revocation::Revocations;
 use crate::shard_client::{QuorumReplies, ShardClient, list_replica_sets};
 use crate::views::{StreamViews, group_by_stream};
-use crate::window_search::add_max_delay;
 
 /// The timeout of the index lookup of a third replica. Past it, the query saves what only one replica was seen to hold.
 const SPARE_LOOKUP_TIMEOUT: Duration = Duration::from_millis(300);
@@ -40,7 +39,7 @@ fn create_lookup(state: &ControlState, scope: &Scope, needs: &[(Arc<Robot>, Need
             left_at: moves.clone().find(|&time| time >= scope.window.to).unwrap_or(i64::MAX),
             // An enrolment registers the first chain.
             needs_genesis: robot.chains.len() > 2,
-            later_chains: starts.filter(|&(_, start)| start > add_max_delay(scope.window).to).collect(),
+            later_chains: starts.filter(|&(_, start)| start > scope.window.add_max_delay().to).collect(),
             moved_at: moves.rfind(|&time| time <= scope.window.from).unwrap_or(i64::MIN),
             need: need.clone(),
             revocations: Revocations::new(robot),

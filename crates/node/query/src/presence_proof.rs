@@ -8,6 +8,7 @@ use cbb_storage::{SearchInterrupt, StreamIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::revocation::Revocations;
+use crate::statements::{StatementReader, StatementRequest};
 
 /// A robot's record, with the entries that it depends on.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,6 +31,8 @@ pub(crate) enum LookupInterrupt {
     Index(SearchInterrupt),
     /// It needs [`Service::fetch_seal`] at this sequence, as for an archived block or a restart.
     MissingSeal(u64),
+    /// It needs [`Service::fetch_statements`], as for an archived block.
+    MissingStatements(StatementRequest),
 }
 
 impl From<SearchInterrupt> for LookupInterrupt {
@@ -45,6 +48,7 @@ impl PresenceProof {
         planner: &PresencePlanner<'_>,
         revocations: &Revocations,
         fetched_seals: &[FetchedSeal],
+        statements: &StatementReader<'_>,
     ) -> Result<Option<Box<Self>>, LookupInterrupt> {
         let find_fetched = |sequence| {
             let fetched = fetched_seals.iter().find(|fetched| fetched.seal.body.sequence == sequence);
@@ -52,7 +56,7 @@ impl PresenceProof {
         };
         let read_seal =
             |sequence| index.find_seal(sequence)?.map_or_else(|| find_fetched(sequence).map(|it| it.seal.clone()), Ok);
-        let Some(record) = planner.find_record(read_seal)? else {
+        let Some(record) = planner.find_record(read_seal, |summary, kind| statements.read(summary, kind))? else {
             return Ok(None);
         };
         for seal in record.iter_seals() {

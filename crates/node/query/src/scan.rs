@@ -23,7 +23,7 @@ use crate::messages::QuorumRead;
 use crate::revocation::Revocations;
 use crate::scan_expiry::ScanExpiry;
 use crate::service::{Service, ServiceError};
-use crate::window_search::{add_max_delay, find_proven_range};
+use crate::window_search::find_proven_range;
 
 /// After this long a replica replies with what it has found and where to continue.
 pub(crate) const SCAN_DURATION: Duration = Duration::from_secs(2);
@@ -417,7 +417,7 @@ fn find_candidates(
     window: Window,
     is_newest_first: bool,
 ) -> Result<Progress, SearchInterrupt> {
-    let window = add_max_delay(window);
+    let window = window.add_max_delay();
     let can_match =
         |summary: &Summary| summary.received_at >= window.get_min_receipt() && filter.filter.can_match_block(summary);
     let (mut blocks, mut rest, mut byte_count, mut unscanned_hlc) = (Vec::new(), Some(sequences), 0, None);
@@ -439,7 +439,7 @@ fn find_candidates(
         let is_past_window = if is_newest_first { last_time.is_before(window) } else { first_time.is_after(window) };
         // The sequences of a forked stream are not in order of time, and a read returns every branch.
         if is_past_window && !filter.is_forked {
-            unscanned_hlc = Some(block.first.hlc).filter(|_| !first_time.is_after(add_max_delay(filter.window)));
+            unscanned_hlc = Some(block.first.hlc).filter(|_| !first_time.is_after(filter.window.add_max_delay()));
             break;
         }
         if Interval::new(first_time.earliest, last_time.latest).overlaps(window) || filter.is_forked {

@@ -46,6 +46,7 @@ pub(crate) struct Service {
     pub(crate) node: NodeId,
     pub(crate) control: Control,
     pub(crate) verdicts: Verdicts,
+    pub(crate) source_lists: std::sync::Arc<crate::statements::SourceListCache>,
 }
 
 impl Service {

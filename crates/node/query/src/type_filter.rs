@@ -57,6 +57,7 @@ impl TypeFilter<'_> {
 
         let last_pose_index =
             (0..run.len()).rfind(|&it| run[it].bounds.is_some() && times[it][1].interval.is_before(self.window));
+        let can_skip = SkippedEntries::list_skippable(run);
         let is_skippable = |&index: &usize| {
             let summary = run[index];
             let has_type = |name: &NameHash| summary.types.contains(name);
@@ -68,7 +69,7 @@ impl TypeFilter<'_> {
                 && !summary.flags.intersects(SummaryFlags::RETAINED)
                 && !can_have_last_pose
                 && times[index].iter().all(|time| time.basis == TimeBasis::Estimated)
-                && SkippedEntries::can_skip([run[index - 1], summary, run[index + 1]])
+                && can_skip[index]
         };
         let mut skipped = SkippedEntries::default();
         for index in (1..run.len().saturating_sub(1)).filter(is_skippable) {

@@ -4,9 +4,7 @@
 //! a storm. Within the boot of an anchor, the monotonic clock leads straight to the window.
 
 use cbb_causality::{ClockPolicy, Narrowed, Window, narrow_window, to_signed_time};
-use cbb_format::{
-    AnchorSummary, ClockReading, EntryDelay, NANOSECONDS_PER_SECOND, SequenceRange, Summary, SummaryFlags,
-};
+use cbb_format::{AnchorSummary, ClockReading, NANOSECONDS_PER_SECOND, SequenceRange, Summary, SummaryFlags};
 use cbb_storage::{BlockSummary, ProvenRange, SearchInterrupt, Store, StoreError, StreamIndex, StreamStatus};
 
 /// Added on each side of a window for the round trips of other anchors.
@@ -63,11 +61,6 @@ fn merge_overlapping_blocks(blocks: Vec<BlockSummary>) -> Vec<Block> {
     merged
 }
 
-/// Returns the times of the entries whose events can be in `window`.
-pub(crate) fn add_max_delay(window: Window) -> Window {
-    Window { to: window.to.saturating_add(EntryDelay::MAX.to_nanoseconds()), ..window }
-}
-
 /// Returns whether the stream has a delayed entry that can be after `window`.
 pub(crate) fn has_later_delay(index: &StreamIndex<'_>, window: Window) -> Result<bool, SearchInterrupt> {
     let min_receipt = Window { from: window.to, ..window }.get_min_receipt();
@@ -84,7 +77,7 @@ pub(crate) fn find_delayed_blocks(
     if !has_later_delay(index, window)? {
         return Ok(Vec::new());
     }
-    let (blocks, narrowed) = locate_window(index, add_max_delay(Window { from: window.to, ..window }), policy)?;
+    let (blocks, narrowed) = locate_window(index, Window { from: window.to, ..window }.add_max_delay(), policy)?;
     let mut summaries = Vec::from_iter(blocks[narrowed.overlapping].iter().map(|block| block.get_summary().clone()));
     summaries.retain(|it| !it.flags.intersects(SummaryFlags::EXPIRED));
     let last_index = summaries.iter().rposition(|it| it.flags.intersects(SummaryFlags::DELAYED));
@@ -98,7 +91,7 @@ pub(crate) async fn find_proven_range(
     status: &StreamStatus,
     window: Window,
 ) -> Result<Option<SequenceRange>, StoreError> {
-    let (stream, window) = (&status.key, add_max_delay(window));
+    let (stream, window) = (&status.key, window.add_max_delay());
     let is_received_later = move |summary: &Summary| summary.received_at >= window.get_min_receipt();
     let Some(first) = store.find_first_block(stream, SequenceRange::ALL, is_received_later).await? else {
         return Ok(None);

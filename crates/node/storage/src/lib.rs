@@ -15,6 +15,7 @@ mod branching;
 mod buffer_pool;
 mod cache;
 mod catalog;
+mod closing;
 pub mod cold;
 mod config;
 mod damage_reports;

@@ -44,6 +44,8 @@ pub enum FindingKind {
     RetainedLimit,
     /// An answer lists retained entries that can have been replaced unseen. It is never recorded.
     RetainedUnconfirmed,
+    /// A source declared a loss from before a watermark that its robot had signed. It is never recorded.
+    WatermarkViolation,
 }
 
 /// A report of a defect, with the bytes that show it.

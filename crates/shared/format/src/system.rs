@@ -4,7 +4,7 @@ use bytes::BufMut;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Reader, WriteExt, write_option};
-use crate::{Beacon, ChainId, FleetId, FormatError, Hash, Name, PublicKey, TimeInterval, Watermark, loss};
+use crate::{Beacon, ChainId, FleetId, FormatError, Hash, Name, PublicKey, SourceList, TimeInterval, Watermark, loss};
 
 /// Event types with this prefix are reserved.
 pub const TYPE_PREFIX: &str = "cbb.";
@@ -109,6 +109,8 @@ pub enum SystemEvent {
         first_boot: u32,
     },
     Watermark(Watermark),
+    /// A payload that is no valid list names no source.
+    Sources(SourceList),
 }
 
 fn write_public_key(public_key: &PublicKey, output: &mut Vec<u8>) {
@@ -135,6 +137,7 @@ impl SystemEvent {
             Self::Loss { max_age_ns, .. } => loss::get_entry_type(*max_age_ns),
             Self::Clock { .. } => CLOCK,
             Self::Watermark(watermark) => watermark.get_entry_type(),
+            Self::Sources(_) => SourceList::TYPE,
         }
     }
 
@@ -174,6 +177,7 @@ impl SystemEvent {
             }
             Self::Clock { first_boot } => output.put_u32_le(*first_boot),
             Self::Watermark(watermark) => watermark.write(&mut output),
+            Self::Sources(list) => output = list.encode(),
         }
         output
     }
@@ -209,6 +213,7 @@ impl SystemEvent {
                 last_monotonic_time: reader.read_u64()?,
             },
             KEY => Self::Key { public_key: read_public_key(&mut reader)? },
+            SourceList::TYPE => return Ok(Some(Self::Sources(SourceList::decode(payload).unwrap_or_default()))),
             // Version 1 allows any payload for this type.
             CLOCK if payload.len() == size_of::<u32>() => {
                 Self::Clock { first_boot: u32::from_le_bytes(reader.read_array()?) }

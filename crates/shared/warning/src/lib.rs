@@ -69,6 +69,12 @@ pub enum WarningKind {
     TimeUncertain,
     /// Cited events are left out.
     ContextOmitted,
+    /// A covered robot signs no watermarks, and can still declare a loss in the window.
+    CoverageNotFinal,
+    /// A relay vouches only for the messages that reached it.
+    CoverageOfDeliveredMessages,
+    /// A relay dates its events by their receipt.
+    DatedByReceipt,
     /// A kind of a later release. The warning's severity and message still apply.
     #[serde(other)]
     Other,
@@ -99,7 +105,10 @@ impl WarningKind {
             | Self::RecordingOrderOnly
             | Self::PathHasOmissions
             | Self::TimeUncertain => Severity::Caution,
-            Self::ContextOmitted => Severity::Note,
+            Self::ContextOmitted
+            | Self::CoverageNotFinal
+            | Self::CoverageOfDeliveredMessages
+            | Self::DatedByReceipt => Severity::Note,
         }
     }
 }

@@ -355,6 +355,11 @@ async fn covers_a_robot_that_restarted_elsewhere_without_exporting_its_entries()
     record_event(&cluster, "door", json!({"type": "open", "zone": "dock"})).await;
 
     let selection = close_window(&cluster, start, &["cart", "door", "tug"]).await + " --zone dock";
+    // Seals stand for entries only if they also span the entries whose delayed events can be in the window.
+    let seal_time = Timestamp::now() + 2 * cbb_client::MAX_EVENT_DELAY;
+    crate::harness::wait_until("the greatest delay has passed", async || (Timestamp::now() > seal_time).then_some(()))
+        .await;
+    close_window(&cluster, start, &["cart", "tug"]).await;
     cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
     assert!(std::fs::metadata(cluster.get_path("incident.cbb")).unwrap().len() < 1000 * 32);
     for options in [&selection, OFFLINE] {

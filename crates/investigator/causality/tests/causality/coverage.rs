@@ -11,6 +11,7 @@ const AVAILABLE: ChainStatus = ChainStatus {
     started_at: i64::MIN,
     earliest_event_time: i64::MIN,
     loss_policy: None,
+    delay_margin_ns: 0,
     superseded_at: None,
     is_available: true,
     defects: Vec::new(),

@@ -179,7 +179,9 @@ fn relation_and_ancestors_match_the_transitive_closure() {
                 (left, right) if right.interval.latest < left.interval.earliest => RelationKind::LaterByTime,
                 _ => RelationKind::Unknown,
             };
-            let relation = relate(&tracks, graph.nodes[&first], graph.nodes[&second]);
+            let relation = relate(&tracks, graph.nodes[&first], graph.nodes[&second], |node| {
+                tracks[node.track as usize].times[node.index as usize]
+            });
             assert_eq!(relation.kind, expected);
             let steps: Vec<_> = relation.path.iter().map(|step| (graph.get_time(step.node), step.edge)).collect();
             if matches!(expected, RelationKind::HappenedBefore | RelationKind::HappenedAfter) {

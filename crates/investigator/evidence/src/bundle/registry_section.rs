@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use cbb_causality::{Hole, IndexedAbsence, PresenceRecord};
 use cbb_format::codec::Reader;
-use cbb_format::{FormatError, Seal};
+use cbb_format::{FormatError, Seal, SourceDescription};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::container::{Section, SectionKind, read_compressed, write_compressed};
@@ -48,6 +48,11 @@ struct PresenceDocument {
     references: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     holes: Vec<Hole>,
+    /// This and `sources` are from version 4.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_final: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    sources: Vec<SourceDescription>,
     /// Only in the evidence of a query.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
     indexed_absence: Option<IndexedAbsence>,
@@ -67,9 +72,9 @@ pub(super) fn encode_registry(
         seal.write(&mut bytes);
         STANDARD.encode(bytes)
     };
-    let encode_presence = |PresenceRecord { seals, references, holes, indexed_absence }| {
+    let encode_presence = |PresenceRecord { seals, references, holes, is_final, sources, indexed_absence }| {
         let [seals, references] = [seals, references].map(|seals| seals.iter().map(encode_seal).collect());
-        PresenceDocument { seals, references, holes, indexed_absence }
+        PresenceDocument { seals, references, holes, is_final, sources, indexed_absence }
     };
     // Only tests write version 1, and without a presence record.
     let is_version_1 = header.version == BundleVersion::V1;
@@ -109,7 +114,14 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
             let (references, holes) =
                 (Vec::from_iter(reference), Vec::from_iter((!is_continuous).then_some(Hole::ALL)));
             let has_seals = !seals.is_empty() || !references.is_empty();
-            has_seals.then_some(PresenceDocument { seals, references, holes, indexed_absence: None })
+            has_seals.then_some(PresenceDocument {
+                seals,
+                references,
+                holes,
+                is_final: false,
+                sources: Vec::new(),
+                indexed_absence: None,
+            })
         }
         _ => return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version")),
     };
@@ -120,13 +132,16 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
         let seal = Seal::read(chain, &mut reader)?;
         reader.finish().map(|()| seal)
     };
-    let decode_presence = |PresenceDocument { seals, references, holes, indexed_absence }| {
+    let decode_presence = |PresenceDocument { seals, references, holes, is_final, sources, indexed_absence }| {
+        if header.version < BundleVersion::V4 && (is_final || !sources.is_empty()) {
+            return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version"));
+        }
         if seals.is_empty() {
             return Err(FormatError::malformed(REGISTRY_FIELD, "a presence record has no seal"));
         }
         let [seals, references] =
             [seals, references].map(|texts| texts.iter().map(decode_seal).collect::<Result<_, _>>());
-        Ok(PresenceRecord { seals: seals?, references: references?, holes, indexed_absence })
+        Ok(PresenceRecord { seals: seals?, references: references?, holes, is_final, sources, indexed_absence })
     };
     let presence = presence.map(decode_presence).transpose()?;
     Ok(RobotEvidence { presence, is_available, findings, ..RobotEvidence::new(record) })

@@ -240,6 +240,9 @@ impl Report {
             summary.elsewhere.len(),
         );
 
+        if bundle.answer.header.version >= BundleVersion::V4 {
+            self.describe_finality(bundle);
+        }
         let is_map_witnessed = bundle.roster.as_ref().is_some_and(|it| it.binds_maps && it.witnessed_before.is_some());
         if !summary.elsewhere.is_empty() && !is_map_witnessed {
             let text = "No witness vouches for the site's map, by which robots are placed outside the selected area.";
@@ -296,14 +299,35 @@ impl Report {
         for span in &summary.incomplete {
             let zone = span.last_zone.as_ref().map(|zone| format!(", last in zone {zone}")).unwrap_or_default();
             let (from, to, reason): (_, _, Reason) = (format_time(span.from), format_time(span.to), span.reason);
+            let sources = Vec::from_iter(span.sources.iter().map(String::as_str)).join(", ");
+            let sources = if sources.is_empty() { sources } else { format!(", for source {sources}") };
             let text = format!(
-                "{} is incomplete from {from} to {to}{zone}: {} ({}).",
+                "{} is incomplete from {from} to {to}{zone}{sources}: {} ({}).",
                 span.robot,
                 reason.describe(),
                 reason.as_str()
             );
             add(&mut self.missing, "incomplete", text);
         }
+    }
+
+    fn describe_finality(&mut self, bundle: &VerifiedBundle) {
+        let covered = bundle.answer.get_robots().iter().filter(|robot| robot.is_covered());
+        let (mut signed_count, mut attested_count, mut open_count) = (0, 0, 0);
+        for robot in covered {
+            match (robot.coverage.as_ref().is_some_and(|coverage| coverage.is_final), &robot.presence) {
+                (true, None) => signed_count += 1,
+                (true, Some(_)) => attested_count += 1,
+                (false, _) => open_count += 1,
+            }
+        }
+        let text =
+            "Covered robots that signed that their listed sources had delivered or declared all events of the window";
+        add_count(&mut self.proven, "final", text, signed_count);
+        let text = "Robots elsewhere of which the recorder states that they signed a watermark after the window";
+        add_count(&mut self.attested, "final_stored", text, attested_count);
+        let text = "Covered robots that signed no watermark, and can still declare a loss in the window";
+        add_count(&mut self.missing, "not_final", text, open_count);
     }
 
     fn describe_roster(&mut self, roster: Option<&RosterStatus>, window_end: i64) {

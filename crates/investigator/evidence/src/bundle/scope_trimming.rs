@@ -178,16 +178,18 @@ impl DecodedRobot {
     ) -> Vec<bool> {
         let (window, times) = (header.selection.window(), &branch.timeline.times);
         let scoped_window = self.get_scoped_window(header, scope);
+        let margin_ns = self.coverage.as_ref().map_or(0, |coverage| coverage.get_delay_margin_ns(header.version));
+        let closing_index = branch.get_settled_times(margin_ns).find_closing_index(scoped_window);
         let mut awaits_anchor = false;
         let mark_entry = |index: usize| {
             let (entry, time) = (self.get_entry(branch.locations[index]), times[index].interval);
             let is_beyond_brackets = times.get(index + 1).is_some_and(|next| next.interval.is_before(window))
-                || times[..index].last().is_some_and(|previous| previous.interval.is_after(scoped_window));
+                || closing_index.is_some_and(|closing_index| closing_index < index);
             let can_reach =
                 |age_ms: u32| time.earliest.saturating_sub(i64::from(age_ms) * 1_000_000) <= scoped_window.to;
             let is_needed = !is_beyond_brackets
                 || entry.header().sequence == 0
-                || (entry.header().flags.retained && !time.is_after(scoped_window))
+                || (entry.header().flags.retained && !branch.get_event_time(index).interval.is_after(scoped_window))
                 || matches!(branch.entries[index].kind, EntryKind::Loss { age_ms, .. } if is_fallback || can_reach(age_ms))
                 || scope.overlaps(&self.record, branch.get_event_time(index).interval);
             let is_dating = awaits_anchor
@@ -220,7 +222,8 @@ impl DecodedRobot {
     fn has_verdicts_of(&self, original: &Self) -> bool {
         let get_verdicts = |robot: &Self| {
             let coverage = robot.coverage.as_ref()?;
-            Some((Vec::from_iter(coverage.missing.iter().map(|span| span.reason)), coverage.location.presence))
+            let reasons = Vec::from_iter(coverage.missing.iter().map(|span| span.reason));
+            Some((reasons, coverage.location.presence, coverage.is_final))
         };
         get_verdicts(self) == get_verdicts(original)
             && self.has_times_of(original, |left, right| left.basis == right.basis)

@@ -43,7 +43,7 @@ fn reports_what_is_proven_attested_unwitnessed_and_missing() {
         proven,
         ["unaltered", "signed_events", "resolved_citations", "covered", "elsewhere", "roster", "witnessed"]
     );
-    assert_eq!((unwitnessed, missing), (vec![], vec!["incomplete", "incomplete"]));
+    assert_eq!((unwitnessed, missing), (vec![], vec!["not_final", "incomplete", "incomplete"]));
     assert_eq!(list_codes(&export(&robots, select_dock()), 0)[1], ["map", "roster", "unlogged"]);
 }
 

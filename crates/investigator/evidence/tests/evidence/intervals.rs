@@ -150,8 +150,7 @@ fn delayed_event_is_not_later_than_one_within_its_delay() {
 }
 
 #[test]
-#[should_panic(expected = "the robot is elsewhere")]
-fn known_issue_delayed_event_in_a_zone_selects_its_robot() {
+fn delayed_event_in_a_zone_selects_its_robot() {
     let mut robot = Robot::start("tug");
     robot.anchor(at(8000));
     robot.record(at(9000), Input::in_zone("drive", "aisle"));
@@ -245,8 +244,7 @@ fn alignment_raises_the_receipts_of_a_trunk_that_joins_the_run_of_an_unlogged_br
 }
 
 #[test]
-#[should_panic(expected = "the retained value has no finding")]
-fn known_issue_retained_value_is_unconfirmed_after_a_hole_before_an_arrival() {
+fn retained_value_is_unconfirmed_after_a_hole_before_an_arrival() {
     let mut robot = Robot::start("cart");
     for time in [9000, 11_000] {
         robot.record(at(time), Input { is_retained: true, ..Input::new("limit") });

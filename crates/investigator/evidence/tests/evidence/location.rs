@@ -1,6 +1,6 @@
 //! Which robots an area selects, by every kind of location that they report.
 
-use cbb_causality::{ClockPolicy, PoseNeighbours, PresencePlanner, PresenceRecord, narrow_window};
+use cbb_causality::{ClockPolicy, Closing, PoseNeighbours, PresencePlanner, PresenceRecord, narrow_window};
 use cbb_control_state::FixedLocation;
 use cbb_evidence::{Circle, Selection};
 
@@ -229,11 +229,13 @@ fn find_presence_record(robot: &Robot, selection: Selection, needs_proof: bool) 
         (header.selection.window(), ClockPolicy::new(0, START), header.get_area().list_regions());
     let summaries = Vec::from_iter(robot.segments.iter().map(summarize));
     let summaries = Vec::from_iter(&summaries);
-    let narrowed = narrow_window(&summaries, window, &policy);
+    let narrowed = narrow_window(&summaries, window.add_max_delay(), &policy);
     let previous = Some(summaries[narrowed.bracketed.start - 1]);
     let planner = PresencePlanner {
         summaries: &summaries,
         narrowed: &narrowed,
+        closing: &Closing { is_settled: true, ..Closing::default() },
+        last_source_list: None,
         window,
         policy: &policy,
         regions: &regions,
@@ -241,7 +243,7 @@ fn find_presence_record(robot: &Robot, selection: Selection, needs_proof: bool) 
         min_attested_entries: 0,
         needs_proof,
     };
-    planner.find_record(|sequence| read_seal(robot, sequence).ok_or(())).unwrap()
+    planner.find_record(|sequence| read_seal(robot, sequence).ok_or(()), |_, _| Err(())).unwrap()
 }
 
 #[test]
@@ -277,6 +279,8 @@ fn seals_alone_decide_for_a_block_with_the_first_entries_of_a_boot() {
         let planner = PresencePlanner {
             summaries: &[&block],
             narrowed: &narrow_window(&[&block], window, &policy),
+            closing: &Closing { is_settled: true, ..Closing::default() },
+            last_source_list: None,
             window,
             policy: &policy,
             regions: &regions,
@@ -284,7 +288,7 @@ fn seals_alone_decide_for_a_block_with_the_first_entries_of_a_boot() {
             min_attested_entries: 0,
             needs_proof: false,
         };
-        let record = planner.find_record(|sequence| read_seal(&robot, sequence).ok_or(())).unwrap();
+        let record = planner.find_record(|sequence| read_seal(&robot, sequence).ok_or(()), |_, _| Err(())).unwrap();
         assert_eq!(
             record.map(|it| (it.holes, it.indexed_absence)),
             has_plan.then_some((vec![], None)),

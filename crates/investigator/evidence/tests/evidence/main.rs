@@ -13,6 +13,7 @@ mod service;
 mod tampering;
 mod unanchored;
 mod vectors;
+mod watermarks;
 
 const MILLISECOND: i64 = 1_000_000;
 const SECOND: i64 = 1000 * MILLISECOND;

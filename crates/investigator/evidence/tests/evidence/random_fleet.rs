@@ -119,7 +119,7 @@ fn check_without_unlisted_segments(complete: &Answer, robots: &[Robot]) {
         event.is_listed()
             || event.event_type() != "event"
             || event.time_basis() != TimeBasis::Estimated
-            || span.overlaps(selection.window())
+            || span.overlaps(selection.window().add_max_delay())
     };
     let needed = BTreeSet::from_iter(complete.loaded_events().filter(is_needed).map(|it| (it.chain(), it.sequence())));
     let mut robots = robots.to_vec();

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cbb_causality::{PoseNeighbours, PresencePlanner, narrow_window};
+use cbb_causality::{ClosingSearch, PoseNeighbours, PresencePlanner, Statement, StatementKind, narrow_window};
 use cbb_crypto::sha256;
 use cbb_evidence::{
     Answer, CitedEntry, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, LoggedMap,
     Redaction, RobotEvidence, RobotRecord, Roster, Selection, Serial, SiteRecord, TrustRoot, VerifiedBundle,
     VerifyError, ZoneMap, assemble, decode_robot, evaluate, list_context_targets, verify_bundle, write_bundle,
 };
+use cbb_format::system::SystemEvent;
 use cbb_format::{
     DecodedSegment, RobotId, Seal, Segment, SequenceRange, StreamClass, StreamKey, Summary, SummaryFlags,
 };
@@ -92,6 +93,15 @@ pub fn read_seal(robot: &Robot, sequence: u64) -> Option<Seal> {
     robot.segments.iter().flat_map(|segment| parse(segment).seals).find(|seal| seal.body.sequence == sequence)
 }
 
+fn read_statements(robot: &Robot, summary: &Summary) -> Vec<Statement> {
+    let mut decoded = DecodedSegment::default();
+    decoded.decode(&parse(&read_segments(robot, summary.range.sequences)[0])).unwrap();
+    let statements = decoded.get_system_events().iter().map(|(row, event)| (decoded.get_header(*row), event.clone()));
+    let statements =
+        statements.filter(|(_, event)| matches!(event, SystemEvent::Sources(_) | SystemEvent::Watermark(_)));
+    statements.map(|(header, event)| Statement { sequence: header.sequence, clocks: header.into(), event }).collect()
+}
+
 pub fn summarize(segment: &EvidenceSegment) -> Summary {
     let (parsed, mut decoded) = (parse(segment), DecodedSegment::default());
     decoded.decode(&parsed).unwrap();
@@ -110,7 +120,7 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
     let (window, area, policy) = (header.selection.window(), header.get_area(), robot.record.get_clock_policy(header));
     let summaries: Vec<Summary> = robot.segments.iter().map(summarize).collect();
     let summaries: Vec<&Summary> = summaries.iter().collect();
-    let narrowed = narrow_window(&summaries, window, &policy);
+    let narrowed = narrow_window(&summaries, window.add_max_delay(), &policy);
     if !header.selection.accepts_robot(&robot.record.name)
         && summaries.iter().all(|summary| summary.subjects.is_empty())
     {
@@ -123,20 +133,28 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         is_previous_linked: true,
         can_be_bridge: earlier.iter().any(|summary| !summary.subjects.is_empty()),
     };
+    let last_source_list = earlier.iter().copied().rfind(|summary| StatementKind::SourceLists.is_in(summary));
+    let mut search = ClosingSearch::new(&summaries, &narrowed, last_source_list, window, &policy);
+    later.iter().for_each(|&summary| search.add_summary(summary.clone()));
+    let closing = search.finish();
     let planner = PresencePlanner {
         summaries: &summaries,
         narrowed: &narrowed,
+        closing: &closing,
+        last_source_list,
         window,
         policy: &policy,
         regions: &area.list_regions(),
         neighbours,
-        min_attested_entries: 500,
+        min_attested_entries: if last_source_list.is_some() { 0 } else { 500 },
         needs_proof: true,
     };
     let is_on_shutdown = |seal: &Seal| {
         summaries.iter().any(|it| it.range.last_hash == seal.body.hash && it.flags.intersects(SummaryFlags::SHUTDOWN))
     };
-    if let Ok(Some(presence)) = planner.find_record(|sequence| read_seal(robot, sequence).ok_or(()))
+    if let Ok(Some(presence)) = planner
+        .find_record(|sequence| read_seal(robot, sequence).ok_or(()), |summary, _| Ok(read_statements(robot, summary)))
+        && !summaries.iter().copied().any(cbb_format::loss::is_declared)
         && presence.list_boot_ends().all(is_on_shutdown)
     {
         let shutdowns =
@@ -147,7 +165,8 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
     for (segment, summary) in robot.segments.iter().zip(&summaries) {
         let is_in_window = narrowed.sequences.iter().any(|range| range.contains(&summary.range.sequences.first));
         let is_neighbour = [neighbours.previous, neighbours.next].contains(&Some(summary));
-        if is_in_window || is_neighbour || summary.flags.intersects(SummaryFlags::RETAINED) {
+        let is_closing = closing.summaries.contains(summary) || cbb_format::loss::is_declared(summary);
+        if is_in_window || is_neighbour || is_closing || summary.flags.intersects(SummaryFlags::RETAINED) {
             evidence.segments.push(segment.clone());
         }
     }

@@ -24,6 +24,7 @@ pub struct Input<'a> {
     pub event_type: &'a str,
     pub payload: &'a [u8],
     pub zone: Option<&'a str>,
+    pub source: &'a str,
     pub pose: Option<(i32, i32)>,
     pub citations: &'a [Token],
     pub subjects: &'a [&'a str],
@@ -131,7 +132,7 @@ impl Robot {
         self.head.chain
     }
 
-    fn get_monotonic_time(&self, time: i64) -> i64 {
+    pub fn get_monotonic_time(&self, time: i64) -> i64 {
         let elapsed = time - self.boot_time;
         elapsed + elapsed * self.drift_ppm / 1_000_000
     }
@@ -172,7 +173,7 @@ impl Robot {
             header: self.header,
             event_type: input.event_type,
             zone: &zone,
-            source: "",
+            source: input.source,
             subjects: &subjects,
             citations: &citations,
             payload: Payload::Seeded { seed: SaltSeed::derive(self.key.get_seed(), sequence), bytes: input.payload },

@@ -49,6 +49,7 @@ pub fn check_findings(plan: &Plan, truth: &FleetTruth, findings: &[FindingInfo])
             FindingKind::RecorderLoss
             | FindingKind::WitnessRefusal
             | FindingKind::RetainedLimit
+            | FindingKind::WatermarkViolation
             | FindingKind::RetainedUnconfirmed => false,
             FindingKind::Mismatch | FindingKind::LostTail if finding.blames_robot => false,
             FindingKind::Mismatch => {

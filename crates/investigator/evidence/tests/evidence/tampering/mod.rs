@@ -12,6 +12,7 @@ mod location;
 mod parts;
 mod recorder_key;
 mod routes;
+mod watermarks;
 
 use crate::at;
 use crate::incident::{record_incident, select_dock};
@@ -69,6 +70,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_discontinuity_cases();
     suite.add_route_cases();
     suite.add_part_cases();
+    suite.add_watermark_cases();
     suite.0
 }
 
@@ -113,7 +115,7 @@ fn labels_the_forgeries_that_cannot_be_rejected() {
         ("later-run-of-new-chain-without-anchor", &["late_witness"]),
     ] {
         let mut codes = list_codes(&cases.iter().find(|case| case.name == name).unwrap().file, 2);
-        codes.retain(|&code| code != "incomplete");
+        codes.retain(|&code| code != "incomplete" && code != "not_final");
         assert_eq!(codes, expected_codes, "{name}");
     }
     assert!(list_codes(&export(&record_incident("accelerate"), select_dock()), 0).contains(&"unlogged"));

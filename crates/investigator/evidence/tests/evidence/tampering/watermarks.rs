@@ -1,0 +1,62 @@
+//! Bundles of robots that sign watermarks.
+
+use cbb_format::EntryDelay;
+
+use super::Suite;
+use super::forgery::forge;
+use crate::at;
+use crate::recorder::{export, select};
+use crate::robot::{Input, Robot};
+use crate::watermarks::{record_agent_restart, record_late_frame, record_limits, record_steady_robot, select_dock};
+
+/// Returns one robot for each way in which a watermark decides the window from second 10 to 14.
+fn record_fleet() -> Vec<Robot> {
+    let mut resumed = record_agent_restart("resumed");
+    resumed.advance_watermark(18_500, 17_800);
+    let mut timed_out = record_agent_restart("timed-out");
+    timed_out.declare_loss(21_000, 11_300, cbb_format::LossOrigin { source: "planner", contradicted_watermark: None });
+    timed_out.advance_watermark(21_000, 21_000);
+    let mut crashed = record_steady_robot("crashed", 14_500);
+    crashed.restart_agent(at(15_000));
+    crashed.anchor(at(15_000));
+    let mut delayed = Robot::start("delayed");
+    delayed.record(at(8000), Input::in_zone("drive", "office"));
+    [9000, 14_100].into_iter().for_each(|time_ms| delayed.anchor(at(time_ms)));
+    let mut earlier_agent = Robot::start("earlier-agent");
+    earlier_agent.record(at(8000), Input::in_zone("drive", "office"));
+    [9000, 14_100].into_iter().for_each(|time_ms| earlier_agent.anchor(at(time_ms)));
+    let delay = EntryDelay::from_nanoseconds(400_000_000);
+    delayed.record(at(14_300), Input { delay, is_retained: true, ..Input::in_zone("enter", "dock-7") });
+    delayed.anchor(at(15_000));
+    vec![
+        crashed,
+        delayed,
+        earlier_agent,
+        record_limits("instances", &["app instance=1 uid=0", "app instance=2 uid=0"]),
+        record_steady_robot("lagging", 14_500),
+        record_late_frame("late", "camera"),
+        resumed,
+        record_steady_robot("steady", 20_000),
+        record_agent_restart("stopped"),
+        timed_out,
+    ]
+}
+
+impl Suite {
+    pub(super) fn add_watermark_cases(&mut self) {
+        let robots = record_fleet();
+        let file = export(&robots, select(10_000, 14_000));
+        let forged = forge(&file, |contents| {
+            contents.manifest.claims.incomplete.retain(|(name, _)| name != "lagging");
+            contents.manifest.claims.covered.push("lagging".into());
+            contents.manifest.claims.covered.sort();
+        });
+        let description = "Entries after the window stand for a watermark that has not passed it";
+        self.reject("lagging-as-covered", description, 0, "covered robots", forged);
+        self.accept("watermarks", "Watermarks that lag, restarts, and losses that name their source", 0, file);
+        let description = "Those robots in an area selection, with attested watermarks and delayed locations";
+        self.accept("watermarks-elsewhere", description, 0, export(&robots, select_dock(10_000, 14_000)));
+        let file = export(&[record_late_frame("earlier-agent", "")], select(15_000, 17_000));
+        self.accept("unbounded-late-event", "A late event whose declaration names no source", 0, file);
+    }
+}

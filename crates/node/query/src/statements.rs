@@ -1,0 +1,111 @@
+//! Reads the source lists and watermarks that a replica attests for a robot which was elsewhere.
+
+use std::collections::BTreeMap;
+
+use cbb_causality::{Statement, StatementKind};
+use cbb_format::system::SystemEvent;
+use cbb_format::{ChainRange, DecodedSegment, Segment, SequenceSet, StoredRecord, StreamKey, Summary};
+use cbb_platform::WorkClass;
+use cbb_storage::StreamIndex;
+use parking_lot::Mutex;
+
+use crate::presence_proof::LookupInterrupt;
+use crate::service::{Service, ServiceError};
+
+/// The most bytes that an index lookup reads without a job of its own.
+const MAX_LOCAL_READ_BYTES: usize = 1 << 20;
+/// The cache starts again when it has this many streams.
+const MAX_CACHED_STREAMS: usize = 65_536;
+
+/// The entries of a block, and which of them are needed.
+pub(crate) type StatementRequest = (ChainRange, StatementKind);
+
+/// The source lists of the block that was last read for each stream. A list stays in force for a whole boot, so
+/// most queries need the same block, which is soon only in the archive.
+#[derive(Default)]
+pub(crate) struct SourceListCache(Mutex<BTreeMap<StreamKey, (ChainRange, Vec<Statement>)>>);
+
+impl SourceListCache {
+    fn get(&self, stream: &StreamKey, (range, kind): StatementRequest) -> Option<Vec<Statement>> {
+        let lists = self.0.lock();
+        let found = lists.get(stream).filter(|(cached, _)| (*cached, StatementKind::SourceLists) == (range, kind));
+        found.map(|(_, statements)| statements.clone())
+    }
+
+    fn insert(&self, stream: StreamKey, (range, kind): StatementRequest, statements: &[Statement]) {
+        let mut lists = self.0.lock();
+        if lists.len() >= MAX_CACHED_STREAMS {
+            lists.clear();
+        }
+        if kind == StatementKind::SourceLists {
+            lists.insert(stream, (range, statements.to_vec()));
+        }
+    }
+}
+
+/// Where an index lookup finds the statements of one stream.
+pub(crate) struct StatementReader<'a> {
+    pub(crate) index: &'a StreamIndex<'a>,
+    pub(crate) cache: &'a SourceListCache,
+    /// The results of [`Service::fetch_statements`].
+    pub(crate) fetched: &'a [(StatementRequest, Vec<Statement>)],
+}
+
+impl StatementReader<'_> {
+    /// Returns the entries of `kind` in the block `summary`, in ascending order.
+    pub(crate) fn read(&self, summary: &Summary, kind: StatementKind) -> Result<Vec<Statement>, LookupInterrupt> {
+        let (request, sequences) = ((summary.range, kind), summary.range.sequences);
+        let fetched = self.fetched.iter().find(|(it, _)| *it == request).map(|(_, statements)| statements.clone());
+        if let Some(statements) = fetched.or_else(|| self.cache.get(&summary.stream, request)) {
+            return Ok(statements);
+        }
+        let block = self.index.find_first_block(sequences, |_| true)?.filter(|block| block.range == summary.range);
+        let selection = block.and_then(|block| self.index.split_block(&block)).map(|it| select_records(&it, kind));
+        let records = selection.map(|it| self.index.read_local_records(&it, MAX_LOCAL_READ_BYTES)).transpose()?;
+        let statements = records.flatten().and_then(|records| decode_statements(&records, request));
+        let statements = statements.ok_or(LookupInterrupt::MissingStatements(request))?;
+        self.cache.insert(summary.stream, request, &statements);
+        Ok(statements)
+    }
+}
+
+impl Service {
+    /// Returns what `request` names of `stream`, also from the archive, or `None` if a record cannot be decoded.
+    pub(crate) async fn fetch_statements(
+        &self,
+        stream: StreamKey,
+        request: StatementRequest,
+    ) -> Result<Option<Vec<Statement>>, ServiceError> {
+        let selection = select_records(&self.store.read_summaries(&stream, request.0.sequences).await?, request.1);
+        let records = self.store.read_selected_records(&stream, selection, usize::MAX).await?.records;
+        let statements =
+            self.platform.run_blocking(WorkClass::Query, move || decode_statements(&records, request)).await;
+        statements.iter().for_each(|statements| self.source_lists.insert(stream, request, statements));
+        Ok(statements)
+    }
+}
+
+/// Returns the entries of those of the ascending `records` that have the statements of `kind`.
+fn select_records(records: &[Summary], kind: StatementKind) -> SequenceSet {
+    let count = if kind == StatementKind::LastWatermark { 1 } else { records.len() };
+    records.iter().rev().filter(|record| kind.is_in(record)).take(count).map(|it| it.range.sequences).collect()
+}
+
+fn decode_statements(records: &[StoredRecord], (range, kind): StatementRequest) -> Option<Vec<Statement>> {
+    let (mut statements, mut decoded) = (BTreeMap::new(), DecodedSegment::default());
+    for record in records {
+        decoded.decode(&Segment::parse(record.segment.clone()).ok()?).ok()?;
+        for (row, event) in decoded.get_system_events() {
+            let header = decoded.get_header(*row);
+            let is_needed = match kind {
+                StatementKind::SourceLists => matches!(event, SystemEvent::Sources(_)),
+                StatementKind::LastWatermark => matches!(event, SystemEvent::Watermark(_)),
+            };
+            if is_needed && range.sequences.contains(header.sequence) {
+                let statement = Statement { sequence: header.sequence, clocks: header.into(), event: event.clone() };
+                statements.insert(header.sequence, statement);
+            }
+        }
+    }
+    Some(statements.into_values().collect())
+}

@@ -1,0 +1,36 @@
+# Reading watermarks
+
+**Problem.** `covered` meant that a sealed entry followed the window and that no loss had been declared yet. A client that buffered while its agent was
+stopped, and then ended, left a covered, `elsewhere` robot without its 20 urgent events. Robots now sign watermarks. This entry is about the reading side.
+
+## One rule: the settled time
+
+Every missing span that means "what follows this entry is unknown" (a hole, an unclean restart, a fork, a revoked key, the open end) used to start at
+that entry's time. It now starts at the entry's *settled time*, which in a boot with watermarks only a watermark advances. `SettledTimes` is that rule, and
+versions 1 to 3 use it too, with no entry marked as a watermark. `ClosingSearch` is its conservative counterpart on index summaries; queries, searches,
+presence proofs and holds share it.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a reader know that a boot has watermarks? | A watermark among the loaded entries; or a retained `cbb.sources` at the boot's start | Both. With watermarks alone, the seconds after a restart, when the agent holds its watermark, would be judged by the old rule: exactly the span that matters |
+| A parked robot's cost | `cbb.watermark:512` with its payload is 12 bytes more than a heartbeat | A second type, `cbb.watermark`, with no payload. It is as long as `cbb.heartbeat`, and an idle robot can date the entry at the watermark |
+| Where does a loss name its source? | A new entry beside it; `subjects`; the header's `source` | The header. A second entry can land in another segment, and subjects select robots |
+| Does a break advance the settled time? | No; or to the entry after the break | It does. That span already names the earlier time. Otherwise the unloaded entries after a hole would look like a second hole in the window |
+| An earlier agent's delayed location | Require 510 ms more of every robot; call it `unlocated`; require it only of robots that would be `elsewhere` | The last. It keeps the old rule for selected robots, and a client already waits on `not_sealed` |
+| Sources of a robot that was elsewhere | Put its signed list in the bundle; attest it; omit it | Attest it. The signed list would add a record and a log proof for each of hundreds of robots. A replica caches the last list of each stream |
+| A late event's lower bound | A suffix in its `source`; the union of adjacent declarations; the last declaration | The last declaration, which the robot repeats in each segment. A suffix would make each late retained value a new key on earlier nodes. The union depends on how much is loaded |
+
+## What went wrong
+
+- A declared loss started at the entry *before* its start. For a parked robot that is up to a second early, so a source's timeout withdrew coverage that
+  was final. A named loss now starts at its own time, and never before a watermark that it does not contradict.
+- Letting any in-window report follow the first pose after the window changed a version 2 vector: a lineage of two chains is not ordered in time. Only a
+  delayed event may follow it.
+- A type filter could skip the record with a run's last watermark, which moves a span's start. The last four such records of a run are read, because a query
+  can also leave out a second of entries in flight.
+
+## Costs
+
+- A query reads each selected robot up to its closing watermark, and its last source list with that list's anchors.
+- Seals stand for a robot's entries only once they reach 510 ms past the window. A robot that stops sooner is read in full.
+- A search finds a late event only near its entry's time. In the rest of its declared span, the search names the robot as incomplete, and a query lists the event.
