@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use cbb_agent::{InputTable, SavedRanges, StreamMonitor, serve_stdio};
+use cbb_agent::{SavedRanges, StreamMonitor, serve_stdio};
 use cbb_client::SalvagedSpool;
 use cbb_format::{Citation, DecodedSegment, Segment, Token};
 use cbb_fuzz::block_on;
@@ -25,6 +25,8 @@ fn list_seeds() -> Vec<Vec<u8>> {
         json!({"type": "brake", "payload_base64": "AAEC", "citations": [token], "urgent": true, "sign_token": true}),
         json!({"type": "map", "subjects": ["robot-2"], "source": "planner", "retained": true, "observed": true}),
         json!({"command": "flush"}),
+        json!({"command": "register_source", "name": "planner", "session": "1", "relay": true, "clock": "chain"}),
+        json!({"type": "scan", "earliest_ns": -5, "latest_ns": 0}),
         json!({"command": "rotate_key"}),
         json!({"command": "set_upload_limit", "bytes_per_second": 1000}),
         json!({"command": "report_dropped_events", "event_count": u64::MAX / 2, "age_ms": 1_000_000_000_000_u64}),
@@ -41,9 +43,7 @@ fn check_input(input: &[u8]) -> Option<()> {
         let robot = create_robot(platform.clone());
         let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
         let (robot, mut output) = (robot.start(saved_ranges.clone()), Vec::new());
-        let directory = tempfile::tempdir().unwrap();
-        let inputs = InputTable::open(directory.path(), &robot);
-        serve_stdio(&robot, &saved_ranges, inputs, input, &mut output, std::future::pending(), Duration::ZERO)
+        serve_stdio(&robot, &saved_ranges, input, &mut output, std::future::pending(), Duration::ZERO)
             .await
             .unwrap();
         for salvaged in SalvagedSpool::open(&platform, Path::new(ROBOT_DIRECTORY)).unwrap().iter_sealed_segments() {

@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use cbb_agent::AgentError;
 use cbb_agent::messages::Command;
-use cbb_client::{Event, Omissions, RecordError};
-use cbb_format::{ChannelSchema, Citation, Name, Pose, SchemaDefinition, Token};
+use cbb_client::{Arrival, Event, Omissions, RecordError};
+use cbb_format::{
+    ChannelSchema, Citation, Name, Pose, SchemaDefinition, SourceDescription, SourceGuarantee, SourceTimeBasis, Token,
+};
 use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
@@ -24,7 +26,9 @@ const MIN_DETACHED_PAYLOAD_BYTES: usize = 64 << 10;
 fn convert_error(error: AgentError) -> PyErr {
     match error {
         error if error.is_overflow() => SpoolFullError::new_err(error.to_string()),
-        AgentError::Record(RecordError::Invalid(_) | RecordError::ReservedType(_)) => create_input_error(error),
+        AgentError::Record(RecordError::Invalid(_) | RecordError::ReservedType(_)) | AgentError::Source(_) => {
+            create_input_error(error)
+        }
         error => create_error(error),
     }
 }
@@ -33,6 +37,10 @@ fn convert_timeout(seconds: f64) -> PyResult<Duration> {
     let timeout = Duration::try_from_secs_f64(seconds)
         .map_err(|error| create_input_error(format!("timeout={seconds}: {error}")))?;
     Ok(timeout.min(Duration::from_secs(u32::MAX.into())))
+}
+
+fn convert_milliseconds(seconds: f64) -> PyResult<u64> {
+    Ok(convert_timeout(seconds)?.as_nanos().div_ceil(1_000_000) as u64)
 }
 
 fn extract_payload<'a>(payload: &'a Bound<'_, PyAny>, storage: &'a mut Option<PyBackedBytes>) -> PyResult<&'a [u8]> {
@@ -128,12 +136,85 @@ impl Recorder {
     }
 
     #[staticmethod]
-    #[pyo3(signature = (socket_path = cbb_agent::DEFAULT_SOCKET_PATH.into(), *, source = None, response_timeout = cbb_agent::DEFAULT_RESPONSE_TIMEOUT.as_secs_f64()))]
-    fn connect(socket_path: PathBuf, source: Option<&str>, response_timeout: f64) -> PyResult<Self> {
-        Self::new(cbb_agent::Recorder::connect(&socket_path, source, convert_timeout(response_timeout)?), false)
+    #[pyo3(signature = (socket_path = cbb_agent::DEFAULT_SOCKET_PATH.into(), *, source = None, response_timeout = cbb_agent::DEFAULT_RESPONSE_TIMEOUT.as_secs_f64(), max_age = cbb_client::MAX_EVENT_DELAY.as_secs_f64()))]
+    fn connect(
+        python: Python<'_>,
+        socket_path: PathBuf,
+        source: Option<&str>,
+        response_timeout: f64,
+        max_age: f64,
+    ) -> PyResult<Self> {
+        let (max_age, response_timeout) = (convert_timeout(max_age)?, convert_timeout(response_timeout)?);
+        let connect = || cbb_agent::Recorder::connect_with_max_age(&socket_path, source, max_age, response_timeout);
+        Self::new(python.detach(connect), false)
     }
 
-    #[pyo3(signature = (event_type, payload = None, *, zone = None, citations = None, pose = None, subjects = None, source = None, urgent = None, retained = None, observed = None, age = None))]
+    #[staticmethod]
+    #[pyo3(signature = (socket_path = cbb_agent::DEFAULT_SOCKET_PATH.into(), *, name, kind = "relay".into(), max_age = cbb_client::MAX_EVENT_DELAY.as_secs_f64(), timeout = 2.0, time_basis = "receipt", guarantee = "delivered", max_transit = None, sporadic_topics = Vec::new(), response_timeout = cbb_agent::DEFAULT_RESPONSE_TIMEOUT.as_secs_f64()))]
+    #[expect(clippy::too_many_arguments, reason = "they are keyword arguments in Python")]
+    fn connect_relay(
+        python: Python<'_>,
+        socket_path: PathBuf,
+        name: String,
+        kind: String,
+        max_age: f64,
+        timeout: f64,
+        time_basis: &str,
+        guarantee: &str,
+        max_transit: Option<f64>,
+        sporadic_topics: Vec<String>,
+        response_timeout: f64,
+    ) -> PyResult<Self> {
+        let description = SourceDescription {
+            name,
+            kind,
+            max_age_ms: convert_milliseconds(max_age)?,
+            timeout_ms: convert_milliseconds(timeout)?,
+            time_basis: match time_basis {
+                "call" => SourceTimeBasis::Call,
+                "write" => SourceTimeBasis::Write,
+                "receipt" => SourceTimeBasis::Receipt,
+                _ => {
+                    return Err(create_input_error(format!("time_basis={time_basis:?} is not call, write or receipt")));
+                }
+            },
+            max_transit_ms: max_transit.map(convert_milliseconds).transpose()?,
+            guarantee: match guarantee {
+                "complete" => SourceGuarantee::Complete,
+                "delivered" => SourceGuarantee::Delivered,
+                _ => return Err(create_input_error(format!("guarantee={guarantee:?} is not complete or delivered"))),
+            },
+            sporadic_topics,
+        };
+        let response_timeout = convert_timeout(response_timeout)?;
+        Self::new(
+            python.detach(|| cbb_agent::Recorder::connect_relay(&socket_path, description, response_timeout)),
+            false,
+        )
+    }
+
+    #[staticmethod]
+    fn read_clock_ns() -> u64 {
+        cbb_agent::Recorder::read_clock()
+    }
+
+    #[getter]
+    fn is_reopened(&self, python: Python<'_>) -> PyResult<bool> {
+        let recorder = self.get_recorder()?;
+        Ok(python.detach(|| recorder.is_reopened()))
+    }
+
+    fn advance_watermark(&self, python: Python<'_>, time_ns: i64) -> PyResult<()> {
+        let recorder = self.get_recorder()?;
+        python.detach(|| recorder.advance_watermark(time_ns.max(0).cast_unsigned())).map_err(convert_error)
+    }
+
+    #[pyo3(signature = (timeout = DEFAULT_TIMEOUT_SECONDS))]
+    fn close_source(&self, python: Python<'_>, timeout: f64) -> PyResult<()> {
+        self.execute_command(python, Command::CloseSource {}, timeout).map(drop)
+    }
+
+    #[pyo3(signature = (event_type, payload = None, *, zone = None, citations = None, pose = None, subjects = None, source = None, urgent = None, retained = None, observed = None, age = None, earliest_ns = None, latest_ns = None))]
     #[expect(clippy::too_many_arguments, reason = "they are keyword arguments in Python")]
     fn record(
         &self,
@@ -149,6 +230,8 @@ impl Recorder {
         retained: Option<Bound<'_, PyAny>>,
         observed: Option<Bound<'_, PyAny>>,
         age: Option<Bound<'_, PyAny>>,
+        earliest_ns: Option<Bound<'_, PyAny>>,
+        latest_ns: Option<Bound<'_, PyAny>>,
     ) -> PyResult<Option<Receipt>> {
         let (recorder, omissions, mut storage) = (self.get_recorder()?, &mut Omissions::default(), None);
         let event_type = event_type
@@ -160,6 +243,12 @@ impl Recorder {
         let source = source.and_then(|source| omissions.check("source", source.extract::<PyBackedStr>()));
         let age = age.and_then(|age| omissions.check("age", age.extract::<f64>()));
         let age = age.and_then(|seconds| omissions.check("age", Duration::try_from_secs_f64(seconds)));
+        let latest = latest_ns.and_then(|time| omissions.check("latest_ns", time.extract::<u64>()));
+        let earliest = earliest_ns.and_then(|time| omissions.check("earliest_ns", time.extract::<u64>()));
+        if latest.is_some() && earliest.is_none() {
+            omissions.add("latest_ns", "it needs earliest_ns");
+        }
+        let times = earliest.map(|earliest| Arrival { earliest, latest: latest.unwrap_or(earliest) });
         let event = Event {
             event_type: &event_type,
             payload: payload.unwrap_or_default(),
@@ -173,9 +262,13 @@ impl Recorder {
             observed: extract_flag(observed, "observed", omissions),
             age: age.unwrap_or_default(),
         };
+        let mut record_event = || match times {
+            Some(times) => recorder.record_stamped(&event, times, omissions),
+            None => recorder.record_with_omissions(&event, omissions),
+        };
         let token = match self.is_embedded && event.payload.len() < MIN_DETACHED_PAYLOAD_BYTES {
-            true => recorder.record_with_omissions(&event, omissions),
-            false => python.detach(|| recorder.record_with_omissions(&event, omissions)),
+            true => record_event(),
+            false => python.detach(record_event),
         };
         let token = token.map_err(convert_error)?;
         if !omissions.is_empty() {
@@ -207,10 +300,20 @@ impl Recorder {
         Ok(python.detach(|| recorder.is_retained_event_lost(event_type, source)))
     }
 
-    #[pyo3(signature = (event_count, age = 0.0))]
-    fn report_dropped_events(&self, python: Python<'_>, event_count: u64, age: f64) -> PyResult<()> {
+    #[pyo3(signature = (event_count, age = 0.0, *, earliest_ns = None))]
+    fn report_dropped_events(
+        &self,
+        python: Python<'_>,
+        event_count: u64,
+        age: f64,
+        earliest_ns: Option<i64>,
+    ) -> PyResult<()> {
         let (recorder, age) = (self.get_recorder()?, convert_timeout(age)?);
-        python.detach(|| recorder.report_dropped_events(event_count, age)).map_err(convert_error)
+        let report_loss = || match earliest_ns.map(|time| time.max(0).cast_unsigned()) {
+            Some(time) => recorder.report_loss(event_count, time.saturating_sub(age.as_nanos() as u64)),
+            None => recorder.report_dropped_events(event_count, age),
+        };
+        python.detach(report_loss).map_err(convert_error)
     }
 
     #[pyo3(signature = (name, timeout = DEFAULT_TIMEOUT_SECONDS))]

@@ -1,6 +1,6 @@
 import os
 from collections.abc import Sequence
-from typing import Any, Self, final
+from typing import Any, Literal, Self, final
 
 class CbbError(Exception):
     """Any error of this package."""
@@ -9,7 +9,7 @@ class InvalidInputError(CbbError):
     """An argument is invalid or exceeds a limit."""
 
 class SpoolFullError(CbbError):
-    """An event was refused for lack of space. It is counted, and its span is incomplete."""
+    """An event was refused for lack of space or of an agent. It is counted, and its span is incomplete."""
 
 class VerificationError(CbbError):
     """A bundle is not authentic."""
@@ -42,8 +42,47 @@ class Recorder:
         *,
         source: str | None = None,
         response_timeout: float = 0.01,
+        max_age: float = 0.5,
     ) -> Recorder:
-        """Connect to the robot's agent, and reconnect whenever it restarts."""
+        """Connect to the robot's agent, and reconnect whenever it restarts.
+
+        `max_age` is the highest `age` of an event or of a report of dropped events. The robot is
+        covered that much later.
+        """
+
+    @staticmethod
+    def connect_relay(
+        socket_path: str | os.PathLike[str] = "/run/cbb/agent.sock",
+        *,
+        name: str,
+        kind: str = "relay",
+        max_age: float = 0.5,
+        timeout: float = 2.0,
+        time_basis: Literal["call", "write", "receipt"] = "receipt",
+        guarantee: Literal["complete", "delivered"] = "delivered",
+        max_transit: float | None = None,
+        sporadic_topics: Sequence[str] = (),
+        response_timeout: float = 0.01,
+    ) -> Recorder:
+        """Connect a source whose events also happen without it.
+
+        The robot is covered only as far as `advance_watermark` states. It is incomplete whenever
+        the relay is absent, or has not advanced for `timeout`, until `close_source`.
+        """
+
+    @staticmethod
+    def read_clock_ns() -> int:
+        """Return the present reading of the clock that dates entries, in every process."""
+
+    @property
+    def is_reopened(self) -> bool:
+        """Whether this recorder has ended a span in which a source of its name was missing."""
+
+    def advance_watermark(self, time_ns: int) -> None:
+        """State that this relay has recorded or reported each of its events before `time_ns`."""
+
+    def close_source(self, timeout: float = 30.0) -> None:
+        """End this relay on purpose, so that the agent no longer expects it."""
 
     def record(
         self,
@@ -59,11 +98,16 @@ class Recorder:
         retained: bool = False,
         observed: bool = False,
         age: float | None = None,
+        earliest_ns: int | None = None,
+        latest_ns: int | None = None,
     ) -> Receipt | None:
         """Record an event without waiting for disk or network.
 
         `pose` is x and y in metres and the heading in radians. Returns None if the agent has not
         answered within `response_timeout`; the event then stays queued, without a token.
+
+        The event happened `age` seconds before the call, or before a time from `earliest_ns` to
+        `latest_ns`, which are readings of `read_clock_ns`.
 
         A dict, list or number is recorded as JSON. An invalid field is omitted with a
         RuntimeWarning, and makes the event's span incomplete.
@@ -77,8 +121,13 @@ class Recorder:
     def is_retained_event_lost(self, event_type: str, source: str | None = None) -> bool:
         """Return whether the agent refused or lost the last such event, also after its call."""
 
-    def report_dropped_events(self, event_count: int, age: float = 0.0) -> None:
-        """Declare events as lost since `age` seconds ago. 0 with an age is an unknown number."""
+    def report_dropped_events(
+        self, event_count: int, age: float = 0.0, *, earliest_ns: int | None = None
+    ) -> None:
+        """Declare events as lost since `age` seconds before now, or before `earliest_ns`.
+
+        An `event_count` of 0 with a time is an unknown number.
+        """
 
     def open_input(self, name: str, timeout: float = 30.0) -> bool:
         """Tell the agent that events are lost while this process, called `name`, is absent.

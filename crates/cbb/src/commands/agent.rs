@@ -7,10 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_agent::messages::Command;
-use cbb_agent::{
-    DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, InputTable, Recorder, SavedRanges, SocketServer, StreamMonitor,
-    serve_stdio,
-};
+use cbb_agent::{DEFAULT_SOCKET_PATH, Recorder, SavedRanges, SocketServer, StreamMonitor, serve_stdio};
 use cbb_client::{ClientError, OfflineRobot, Robot};
 use cbb_platform::Platform;
 use tokio::signal::unix::{SignalKind, signal};
@@ -36,7 +33,8 @@ Examples:
   cbb agent resume
   cbb agent limit 1000000
   cbb agent flush --socket /tmp/agent.sock
-  cbb agent rotate-key"
+  cbb agent rotate-key
+  cbb agent remove-source /camera"
 )]
 pub struct Arguments {
     #[command(subcommand)]
@@ -90,6 +88,13 @@ enum Control {
     Flush(SocketArgument),
     /// Replace the chain's signing key
     RotateKey(SocketArgument),
+    /// Stop expecting a relay or an input that is missing; the span until now stays incomplete
+    RemoveSource {
+        /// The name, as `lost_sources` of the status has it
+        name: String,
+        #[command(flatten)]
+        socket: SocketArgument,
+    },
 }
 
 #[derive(clap::Args)]
@@ -173,16 +178,14 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     let open_robot = || anyhow::Ok(upload.open_robot(&directory)?.with_input_queue(monitor.clone()));
     if let Some(path) = &arguments.socket {
         // The socket is bound first, so that a wrong path does not leave an unclean boot in the chain.
-        let server = SocketServer::bind(path)?;
+        let server = SocketServer::bind(path, monitor.clone())?;
         let robot = open_robot()?.start(Arc::new(()));
-        let server = server.with_robot_directory(&directory);
         let prepare_shutdown = async {
             stop.await;
             robot.prepare_shutdown(upload.drain_timeout).await
         };
-        let input_table = InputTable::open(&directory, &robot);
-        let deadline = server.serve(&robot, &monitor, input_table.clone(), prepare_shutdown).await;
-        return tokio::join!(upload.wait_for_shutdown(&robot, robot.finish_shutdown(deadline)), input_table.flush()).0;
+        let deadline = server.serve(&robot, prepare_shutdown).await;
+        return upload.wait_for_shutdown(&robot, robot.finish_shutdown(deadline)).await;
     }
     // Closing stdin at the end of the session fails the producer's further writes, which would be lost.
     // SAFETY: Rust's runtime opens descriptor 0 if it is closed, and this command uses it nowhere else.
@@ -192,10 +195,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     let robot = open_robot()?;
     let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
     let robot = robot.start(saved_ranges.clone());
-    let (input_table, output) = (InputTable::open(&directory, &robot), tokio::io::stdout());
-    let is_saved =
-        serve_stdio(&robot, &saved_ranges, input_table.clone(), input, output, stop, upload.drain_timeout).await;
-    input_table.flush().await;
+    let is_saved = serve_stdio(&robot, &saved_ranges, input, tokio::io::stdout(), stop, upload.drain_timeout).await;
     Ok(upload.report_drain(&robot, is_saved?))
 }
 
@@ -207,8 +207,9 @@ fn control_agent(control: Control) -> CommandResult {
         Control::Limit { bytes_per_second, socket } => (Command::SetUploadLimit { bytes_per_second }, socket),
         Control::Flush(socket) => (Command::Flush {}, socket),
         Control::RotateKey(socket) => (Command::RotateKey {}, socket),
+        Control::RemoveSource { name, socket } => (Command::RemoveSource { name }, socket),
     };
-    let recorder = Recorder::connect(&socket, None, DEFAULT_RESPONSE_TIMEOUT)?;
+    let recorder = Recorder::connect_for_commands(&socket)?;
     print_json(&recorder.execute_command(command, COMMAND_TIMEOUT)?)?;
     Ok(ExitStatus::Success)
 }

@@ -2,7 +2,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use cbb_client::{ClientError, RecordError};
+use cbb_client::{ClientError, RecordError, SourceError};
 
 /// A failure of the agent or of one of its clients.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +33,13 @@ pub enum AgentError {
         /// The size of the buffer.
         limit_bytes: usize,
     },
+    /// No agent listens, and none is known to expect this client, so a buffered event could be lost unnoticed.
+    /// The event is counted.
+    #[error("no agent listens, and the recorder's registration has expired or was never answered")]
+    NotRegistered,
+    /// The description of a source is invalid.
+    #[error(transparent)]
+    Source(#[from] SourceError),
     /// The child of a `fork` has neither the recorder's threads nor a connection of its own.
     #[error("the recorder belongs to process_id={0}; after a fork, connect to an agent in the child")]
     ForkedProcess(u32),
@@ -45,11 +52,11 @@ pub enum AgentError {
 }
 
 impl AgentError {
-    /// Whether a valid event was refused for lack of space. Its span is marked incomplete.
+    /// Whether a valid event was refused for lack of space or of an agent. Its span is marked incomplete.
     pub fn is_overflow(&self) -> bool {
         match self {
             Self::Record(error) => error.is_overflow(),
-            Self::SendBufferFull { .. } | Self::AgentOverflow(_) => true,
+            Self::SendBufferFull { .. } | Self::NotRegistered | Self::AgentOverflow(_) => true,
             _ => false,
         }
     }

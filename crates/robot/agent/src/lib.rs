@@ -3,33 +3,34 @@
 //! - [`serve_stdio`] and [`SocketServer`] serve the JSON Lines protocol of [`messages`].
 //! - [`Recorder`] is the blocking interface behind the C and Python bindings. It embeds the
 //!   library or talks to an agent's socket.
+//! - [`RequestExecutor`] and [`ClientConnection`] are the two ends of that protocol without their I/O, so a
+//!   simulation can drive them.
 //! - `replay` reads MCAP recordings, and `vda5050` observes a fleet's MQTT traffic.
 
 #![allow(clippy::disallowed_methods, reason = "runs only on a real machine")]
 
 mod client;
+mod connection_sources;
 mod error;
-mod inherited_input;
-mod input_file;
-mod inputs;
+mod executor;
 mod lines;
 pub mod messages;
 mod peer;
-mod pipe_holders;
 mod recorder;
-mod relays;
 #[cfg(feature = "mcap")]
 pub mod replay;
 mod request;
 mod session;
 mod socket;
+mod stamps;
 mod stdio;
 mod stream;
 #[cfg(feature = "vda5050")]
 pub mod vda5050;
 
+pub use client::{ClientConnection, RetainedKey, Transport};
 pub use error::AgentError;
-pub use inputs::InputTable;
+pub use executor::{ConnectionEnd, RequestExecutor};
 pub use recorder::{DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder};
 pub use socket::SocketServer;
 pub use stdio::{SavedRanges, serve_stdio};

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use cbb_client::{Event, RobotStatus};
-use cbb_format::{Name, Pose};
+use cbb_client::{Event, Registration, RobotStatus, SourceRole};
+use cbb_format::{Name, Pose, SourceDescription, SourceGuarantee, SourceTimeBasis};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use crate::connection_sources::{DEFAULT_MAX_AGE_MS, DEFAULT_TIMEOUT_MS};
+pub use crate::stamps::StampClock;
+
 /// A request to record one event, as a client writes it.
 #[derive(Serialize)]
-pub(crate) struct EventRequest<'a> {
+pub struct EventRequest<'a> {
     #[serde(rename = "type")]
     event_type: &'a str,
     /// These two precede the location, so that a line that is cut off never has it without them.
@@ -34,7 +37,7 @@ pub(crate) struct EventRequest<'a> {
     retained: bool,
     /// The invalid fields that the client left out. Every release of the agent counts this as an omission.
     #[serde(skip_serializing_if = "String::is_empty")]
-    pub omitted: String,
+    pub(crate) omitted: String,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -92,10 +95,34 @@ pub enum Command {
         /// How long ago the first of them happened.
         #[serde(default, skip_serializing_if = "is_zero")]
         age_ms: u64,
+        /// When the first of them happened, in place of `age_ms`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        earliest_ns: Option<i64>,
+    },
+    /// Makes this connection a source that states its own watermark. It is answered once that is durable.
+    RegisterSource(Box<RegistrationRequest>),
+    /// States that this connection has sent or reported each of its events before a time.
+    AdvanceWatermark {
+        /// That time, on the registration's clock.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        time_ns: Option<i64>,
+        /// How long before the write of this line that time is, in place of `time_ns`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        age_ms: Option<u64>,
+        /// The client can have further events in its buffer.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        queued: bool,
+    },
+    /// Ends this connection's source on purpose, so that it is no longer expected.
+    CloseSource {},
+    /// Stops expecting a source that is missing.
+    RemoveSource {
+        /// The name of the source or input.
+        name: String,
     },
     /// Declares that this connection relays events which also happen while it is closed. If it
-    /// ends without [`Command::CloseInput`], the robot is incomplete from its last request until
-    /// `name` is open again.
+    /// ends without [`Command::CloseInput`], the robot is incomplete until `name` is open again
+    /// or removed.
     OpenInput {
         /// Identifies the input across restarts of its process.
         name: String,
@@ -110,6 +137,106 @@ pub enum Command {
     CloseInput {},
 }
 
+/// The fields of [`Command::RegisterSource`]. [`SourceDescription`] explains most of them. Only `name` is required.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RegistrationRequest {
+    pub(crate) name: String,
+    kind: String,
+    /// Lets a client that buffers its events resume after a restart of the agent.
+    session: Option<String>,
+    /// The events also happen without the source, which is therefore expected until it closes.
+    relay: bool,
+    max_age_ms: u64,
+    timeout_ms: u64,
+    time_basis: SourceTimeBasis,
+    max_transit_ms: Option<u64>,
+    guarantee: SourceGuarantee,
+    sporadic_topics: Vec<String>,
+    pub(crate) clock: StampClock,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) queued: bool,
+}
+
+impl Default for RegistrationRequest {
+    fn default() -> Self {
+        let description = SourceDescription {
+            kind: "client".into(),
+            max_age_ms: DEFAULT_MAX_AGE_MS,
+            timeout_ms: DEFAULT_TIMEOUT_MS,
+            time_basis: SourceTimeBasis::Call,
+            guarantee: SourceGuarantee::Complete,
+            ..SourceDescription::default()
+        };
+        Self {
+            clock: StampClock::Boottime,
+            ..Registration { description, role: SourceRole::Producer, session: None }.into()
+        }
+    }
+}
+
+impl From<Registration> for RegistrationRequest {
+    fn from(Registration { description, role, session }: Registration) -> Self {
+        let SourceDescription {
+            name,
+            kind,
+            max_age_ms,
+            timeout_ms,
+            time_basis,
+            max_transit_ms,
+            guarantee,
+            sporadic_topics,
+        } = description;
+        let (relay, clock) = (role != SourceRole::Producer, StampClock::Chain);
+        Self {
+            name,
+            kind,
+            session,
+            relay,
+            max_age_ms,
+            timeout_ms,
+            time_basis,
+            max_transit_ms,
+            guarantee,
+            sporadic_topics,
+            clock,
+            queued: false,
+        }
+    }
+}
+
+impl RegistrationRequest {
+    pub(crate) fn to_registration(&self) -> Registration {
+        let Self {
+            name,
+            kind,
+            session,
+            relay,
+            max_age_ms,
+            timeout_ms,
+            time_basis,
+            max_transit_ms,
+            guarantee,
+            sporadic_topics,
+            ..
+        } = self.clone();
+        Registration {
+            description: SourceDescription {
+                name,
+                kind,
+                max_age_ms,
+                timeout_ms,
+                time_basis,
+                max_transit_ms,
+                guarantee,
+                sporadic_topics,
+            },
+            role: if relay { SourceRole::Relay } else { SourceRole::Producer },
+            session,
+        }
+    }
+}
+
 fn is_zero(value: &u64) -> bool {
     *value == 0
 }
@@ -117,7 +244,7 @@ fn is_zero(value: &u64) -> bool {
 /// One line of the agent's output.
 #[derive(Debug, Deserialize, Serialize)]
 #[serde(untagged)]
-pub(crate) enum Response {
+pub enum Response {
     Receipt {
         sequence: u64,
         hash: String,
@@ -134,9 +261,15 @@ pub(crate) enum Response {
     },
     Status {
         status: Box<RobotStatus>,
-        /// The input of [`Command::OpenInput`] had ended, so the span since then is incomplete.
+        /// The input or the source had ended, so the span since then is incomplete.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         reopened: bool,
+        /// The answer to a registration has a reading of [`StampClock::Chain`].
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        time_ns: Option<u64>,
+    },
+    Watermark {
+        watermark_ns: u64,
     },
     Saved {
         saved: [u64; 2],

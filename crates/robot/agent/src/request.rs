@@ -30,6 +30,8 @@ pub(crate) struct ParsedRequest {
     pub observed: bool,
     pub sign_token: bool,
     pub age: Duration,
+    pub earliest_ns: Option<i64>,
+    pub latest_ns: Option<i64>,
     /// The client can have further events in its buffer.
     pub queued: bool,
     pub has_command: bool,
@@ -97,6 +99,8 @@ impl ParsedRequest {
             "retained" => self.retained = serde_json::from_str(json)?,
             "observed" => self.observed = serde_json::from_str(json)?,
             "age_ms" => self.age = Duration::try_from_secs_f64(serde_json::from_str::<f64>(json)? / 1000.0)?,
+            "earliest_ns" => self.earliest_ns = Some(serde_json::from_str(json)?),
+            "latest_ns" => self.latest_ns = Some(serde_json::from_str(json)?),
             "omitted" => Err(serde_json::from_str::<String>(json)?)?,
             "queued" => self.queued = serde_json::from_str(json)?,
             "sign_token" => self.sign_token = serde_json::from_str(json)?,

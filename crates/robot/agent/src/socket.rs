@@ -17,9 +17,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::AgentError;
-use crate::inputs::InputTable;
+use crate::executor::RequestExecutor;
 use crate::messages::{Response, append_line};
-use crate::peer::Peers;
+use crate::peer::{Peer, RetainedWriters};
 use crate::session::{STOP_TIMEOUT, Session};
 use crate::stream::{InputStream, StreamMonitor, poll_readable};
 
@@ -39,34 +39,22 @@ pub struct SocketServer {
     path: PathBuf,
     /// Connections that are not accepted yet were made after this monotonic time.
     empty_time: u64,
-    robot_directory: Option<PathBuf>,
-    peers: Arc<Peers>,
+    monitor: Arc<StreamMonitor>,
 }
 
 impl SocketServer {
-    /// Binds `path`, replacing a socket that no process listens on.
-    pub fn bind(path: &Path) -> Result<Self, AgentError> {
+    /// Binds `path`, replacing a socket that no process listens on. `monitor` is the robot's input queue.
+    pub fn bind(path: &Path, monitor: Arc<StreamMonitor>) -> Result<Self, AgentError> {
         let empty_time = SystemClock.get_monotonic_time();
         let listener = bind_listener(path).map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
-        Ok(Self { listener, path: path.into(), empty_time, robot_directory: None, peers: Arc::default() })
-    }
-
-    /// Carries the clients' instance numbers across a clean restart, in `robot_directory`.
-    pub fn with_robot_directory(mut self, robot_directory: &Path) -> Self {
-        (self.robot_directory, self.peers) = (Some(robot_directory.into()), Peers::read_file(robot_directory).into());
-        self
+        monitor.set_accept_time(empty_time);
+        Ok(Self { listener, path: path.into(), empty_time, monitor })
     }
 
     /// Serves connections until `stop` completes, then records what they have sent and closes them.
-    /// `monitor` is the input queue of `robot`. Returns the output of `stop`.
-    pub async fn serve<T>(
-        mut self,
-        robot: &Robot,
-        monitor: &StreamMonitor,
-        inputs: InputTable,
-        stop: impl Future<Output = T>,
-    ) -> T {
-        let (mut connections, peers) = (JoinSet::new(), self.peers.clone());
+    /// Returns the output of `stop`.
+    pub async fn serve<T>(mut self, robot: &Robot, stop: impl Future<Output = T>) -> T {
+        let (mut connections, writers, monitor) = (JoinSet::new(), RetainedWriters::default(), self.monitor.clone());
         let (stop_connections, is_stopped) = watch::channel(());
         let add_connection = |stream: UnixStream, empty_time, connections: &mut JoinSet<_>| -> io::Result<()> {
             if connections.len() >= MAX_CONNECTION_COUNT {
@@ -75,8 +63,8 @@ impl SocketServer {
             let input = monitor.add_stream(stream.try_clone()?.into(), empty_time)?;
             stream.set_nonblocking(true)?;
             let stream = tokio::net::UnixStream::from_std(stream)?;
-            let peer = stream.peer_cred().ok().map(|it| peers.add_peer(it.pid().unwrap_or(0), it.uid()));
-            let session = Session::new(robot.clone(), input.clone(), peer, inputs.clone());
+            let peer = stream.peer_cred().ok().map(|it| Peer::new(it.pid().unwrap_or(0), it.uid(), writers.clone()));
+            let session = Session::new(input.clone(), RequestExecutor::with_peer(robot.clone(), peer));
             connections.spawn(serve_connection(stream.into_std()?, input, session, is_stopped.clone()));
             Ok(())
         };
@@ -104,6 +92,7 @@ impl SocketServer {
             let is_empty = matches!(poll_readable(self.listener.get_ref(), Some(Duration::ZERO)), Ok(false));
             if is_empty {
                 self.empty_time = time;
+                monitor.set_accept_time(time);
             }
             match stop_output {
                 Some(output) if is_empty => break output,
@@ -122,12 +111,8 @@ impl SocketServer {
                 () = tokio::time::sleep(ACCEPT_INTERVAL) => {}
             }
         };
-        peers.reserve_numbers();
         drop(stop_connections);
         while connections.join_next().await.is_some() {}
-        if let Some(directory) = &self.robot_directory {
-            peers.write_file(directory).await;
-        }
         output
     }
 }
@@ -136,6 +121,7 @@ impl Drop for SocketServer {
     fn drop(&mut self) {
         // A file that remains is replaced by the next `bind`.
         let _ = fs::remove_file(&self.path);
+        self.monitor.set_accept_time(u64::MAX);
     }
 }
 
@@ -173,21 +159,25 @@ async fn serve_connection(
 ) -> io::Result<()> {
     stream.set_nonblocking(false)?;
     let stream = Arc::new(stream);
+    let thread_input = input.clone();
     let (thread_stream, (abort, aborted)) = (stream.clone(), tokio::sync::oneshot::channel::<()>());
     let mut thread = tokio::task::spawn_blocking(move || {
         Handle::current().block_on(async {
             // An abort interrupts only a request that waits for the disk.
             tokio::select! {
                 biased;
-                result = serve_requests(&thread_stream, &input, session) => result,
+                result = serve_requests(&thread_stream, &thread_input, session) => result,
                 _ = aborted => Ok(()),
             }
         })
     });
     tokio::select! {
-        result = &mut thread => return result?,
-        _ = is_stopped.changed() => stream.shutdown(Shutdown::Read)?,
+           result = &mut thread => return result?,
+           _ = is_stopped.changed() => {
+    input.interrupt();
+    stream.shutdown(Shutdown::Read)?;
     }
+       }
     if let Ok(result) = tokio::time::timeout(STOP_TIMEOUT, &mut thread).await {
         return result?;
     }
@@ -209,20 +199,15 @@ fn wait_for_request(input: &InputStream, is_in_burst: bool) -> io::Result<Durati
 /// Blocks its thread on `stream`, whose reading end is `input`.
 async fn serve_requests(mut stream: &UnixStream, input: &InputStream, mut session: Session) -> io::Result<()> {
     let mut lines = Vec::new();
-    let mut is_client_reading = true;
     let mut is_in_burst = false;
     loop {
-        if !session.has_deferred_responses() {
-            is_in_burst = wait_for_request(input, is_in_burst)? < BURST_INTERVAL;
-        }
+        is_in_burst = wait_for_request(input, is_in_burst)? < BURST_INTERVAL;
         let is_open = session.handle_input(&mut lines).await;
         // The requests of a client that has exited are still recorded.
-        is_client_reading = is_client_reading && is_open.is_ok() && stream.write_all(&lines).is_ok();
+        session.has_unread_responses =
+            session.has_unread_responses || is_open.is_err() || stream.write_all(&lines).is_err();
         lines.clear();
         if !matches!(is_open, Ok(true)) {
-            if !is_client_reading {
-                session.report_client_backlog();
-            }
             return is_open.map(drop);
         }
     }

@@ -11,7 +11,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, watch};
 
 use crate::AgentError;
-use crate::inputs::InputTable;
+use crate::executor::RequestExecutor;
 use crate::messages::{Response, append_line};
 use crate::session::{STOP_TIMEOUT, Session};
 use crate::stream::InputStream;
@@ -61,7 +61,6 @@ impl Observer for SavedRanges {
 pub async fn serve_stdio(
     robot: &Robot,
     saved_ranges: &SavedRanges,
-    input_table: InputTable,
     input: Arc<InputStream>,
     mut output: impl AsyncWrite + Unpin,
     stop: impl Future<Output = ()>,
@@ -71,7 +70,7 @@ pub async fn serve_stdio(
     let mut stream_result = Err(io::Error::other(format!("requests were unanswered after timeout={STOP_TIMEOUT:?}")));
     // The chain is closed even if a stream fails: the recorded events must not be lost with it.
     let serve = async {
-        stream_result = serve_requests(robot, saved_ranges, input_table, input, &mut output, &should_stop).await;
+        stream_result = serve_requests(robot, saved_ranges, input, &mut output, &should_stop).await;
         is_served.send_replace(true);
         std::future::pending().await
     };
@@ -110,16 +109,15 @@ pub async fn serve_stdio(
 async fn serve_requests(
     robot: &Robot,
     saved_ranges: &SavedRanges,
-    input_table: InputTable,
     input: Arc<InputStream>,
     output: &mut (impl AsyncWrite + Unpin),
     should_stop: &Notify,
 ) -> io::Result<()> {
-    let mut session = Session::new(robot.clone(), input.clone(), None, input_table);
+    let mut session = Session::new(input.clone(), RequestExecutor::new(robot.clone()));
     let (mut lines, mut poll_task, mut stop_time) = (Vec::new(), None, None);
     // After a stop, the requests that had arrived by then are still executed.
     while stop_time.is_none_or(|time| input.has_unread_input_before(time)) {
-        if session.has_deferred_responses() || input.wait_until_readable(Some(Duration::ZERO))? {
+        if input.wait_until_readable(Some(Duration::ZERO))? {
             let is_open = session.handle_input(&mut lines).await;
             saved_ranges.drain_into(&mut lines);
             write_lines(output, &mut lines).await?;
@@ -139,11 +137,9 @@ async fn serve_requests(
                 write_lines(output, &mut lines).await?;
             }
             _ = readiness => poll_task = None,
-            () = std::future::ready(()), if session.has_deferred_responses() => {}
         }
     }
-    session.release_responses(&mut lines).await;
-    write_lines(output, &mut lines).await
+    Ok(())
 }
 
 async fn write_lines(output: &mut (impl AsyncWrite + Unpin), lines: &mut Vec<u8>) -> io::Result<()> {

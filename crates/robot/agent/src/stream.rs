@@ -7,6 +7,8 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileTypeExt;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,9 +16,10 @@ use cbb_client::{Arrival, InputQueue};
 use cbb_platform::{Clock, SystemClock};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::fs::{FsWord, fstatfs};
 
-use crate::inherited_input::find_input_age;
-
+/// The file system of anonymous pipes.
+const PIPEFS_MAGIC: FsWord = 0x5049_5045;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A stream with this many unread bytes may be full, so that its producer's write blocks.
 const MIN_FULL_BYTES: u64 = 4096;
@@ -26,12 +29,14 @@ const MAX_BACKPRESSURE_NS: u64 = 2_000_000_000;
 /// Samples all input streams of an agent on one thread.
 pub struct StreamMonitor {
     streams: Mutex<Vec<Weak<InputStream>>>,
+    /// Connections that are not accepted yet were made after this monotonic time.
+    accept_time: AtomicU64,
 }
 
 impl StreamMonitor {
     /// Starts the thread, which ends once the monitor is dropped.
     pub fn start() -> io::Result<Arc<Self>> {
-        let monitor = Arc::new(Self { streams: Mutex::default() });
+        let monitor = Arc::new(Self { streams: Mutex::default(), accept_time: u64::MAX.into() });
         let weak_monitor = Arc::downgrade(&monitor);
         std::thread::Builder::new().name("cbb-input".into()).spawn(move || {
             while let Some(streams) = weak_monitor.upgrade().map(|monitor| monitor.list_streams()) {
@@ -45,8 +50,19 @@ impl StreamMonitor {
     /// Adds a stream that this process did not open, and whose input can therefore be older than the process.
     pub fn add_inherited_stream(&self, descriptor: OwnedFd) -> io::Result<Arc<InputStream>> {
         let (file, now) = (File::from(descriptor), Duration::from_nanos(SystemClock.get_monotonic_time()));
-        let age = find_input_age(&file)?;
+        let metadata = file.metadata()?;
+        let age = match metadata.file_type().is_fifo() && fstatfs(&file)?.f_type == PIPEFS_MAGIC {
+            // The kernel keeps the time of an anonymous pipe's creation or last read.
+            true => metadata.accessed()?.elapsed().unwrap_or_default(),
+            // The robot dates such input from the end of its previous run.
+            false => Duration::MAX,
+        };
         self.add_stream(file.into(), now.saturating_sub(age).as_nanos() as u64)
+    }
+
+    /// Notes that the streams of all connections from before the monotonic time `time` have been added.
+    pub(crate) fn set_accept_time(&self, time: u64) {
+        self.accept_time.store(time, Ordering::SeqCst);
     }
 
     /// Adds a stream that had no input at the monotonic time `empty_time`.
@@ -54,7 +70,8 @@ impl StreamMonitor {
         let file = File::from(descriptor);
         let metadata = file.metadata()?;
         let log = Mutex::new(ArrivalLog { sample_time: empty_time, ..ArrivalLog::default() });
-        let stream = Arc::new(InputStream { is_regular_file: metadata.is_file(), file, log });
+        let stream =
+            Arc::new(InputStream { is_regular_file: metadata.is_file(), file, log, is_finished: false.into() });
         stream.take_sample(&mut stream.log.lock());
         let mut streams = self.streams.lock();
         streams.retain(|stream| stream.strong_count() > 0);
@@ -63,7 +80,12 @@ impl StreamMonitor {
     }
 
     fn list_streams(&self) -> Vec<Arc<InputStream>> {
-        self.streams.lock().iter().filter_map(Weak::upgrade).collect()
+        self.streams
+            .lock()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .filter(|it| !it.is_finished.load(Ordering::SeqCst))
+            .collect()
     }
 }
 
@@ -72,8 +94,10 @@ impl InputQueue for StreamMonitor {
         self.list_streams().iter().all(|stream| stream.log.lock().find_unexecuted().is_none())
     }
 
-    fn find_oldest_unread_time(&self) -> Option<u64> {
-        self.list_streams().iter().filter_map(|stream| Some(stream.log.lock().unread.front()?.1.earliest)).min()
+    fn get_executed_time(&self) -> u64 {
+        // A stream is added before the accept time passes it.
+        let accept_time = self.accept_time.load(Ordering::SeqCst);
+        self.list_streams().iter().map(|stream| stream.log.lock().get_executed_time()).fold(accept_time, u64::min)
     }
 }
 
@@ -90,6 +114,8 @@ struct ArrivalLog {
     growth_time: u64,
     /// When the stream was last seen full for longer than [`MAX_BACKPRESSURE_NS`].
     blocked_time: Option<u64>,
+    /// When the agent began to end the stream, if the producer had not ended it.
+    interrupt_time: Option<u64>,
 }
 
 impl ArrivalLog {
@@ -113,6 +139,12 @@ impl ArrivalLog {
     fn find_unexecuted(&self) -> Option<Arrival> {
         self.executing.or(self.unread.front().map(|(_, arrival)| *arrival))
     }
+
+    /// Returns a time before which every write to the stream is executed.
+    fn get_executed_time(&self) -> u64 {
+        let write_time = self.blocked_time.map_or(self.sample_time, |_| self.growth_time);
+        self.find_unexecuted().map_or(write_time, |arrival| arrival.earliest.min(write_time))
+    }
 }
 
 /// The reading end of a pipe or a socket, or a file.
@@ -121,6 +153,8 @@ pub struct InputStream {
     /// A file has no producer that continues meanwhile, so its bytes arrive when they are read.
     is_regular_file: bool,
     log: Mutex<ArrivalLog>,
+    /// The stream's session has ended, and has declared what it did not execute.
+    is_finished: AtomicBool,
 }
 
 impl InputStream {
@@ -164,6 +198,24 @@ impl InputStream {
         self.log.lock().executing = None;
     }
 
+    /// Notes that the agent ends the stream now, unless the producer has already closed its end.
+    pub(crate) fn interrupt(&self) {
+        let (time, mut descriptors) = (SystemClock.get_monotonic_time(), [PollFd::new(&self.file, PollFlags::RDHUP)]);
+        let poll = || rustix::event::poll(&mut descriptors, Some(&Timespec::default()));
+        // Without `IN`, only a hang-up or an error is an event.
+        if rustix::io::retry_on_intr(poll) != Ok(1) {
+            self.log.lock().interrupt_time.get_or_insert(time);
+        }
+    }
+
+    pub(crate) fn get_interrupt_time(&self) -> Option<u64> {
+        self.log.lock().interrupt_time
+    }
+
+    pub(crate) fn mark_finished(&self) {
+        self.is_finished.store(true, Ordering::SeqCst);
+    }
+
     /// Whether unread bytes can have arrived before the monotonic time `time`.
     pub(crate) fn has_unread_input_before(&self, time: u64) -> bool {
         let log = &mut *self.log.lock();
@@ -190,9 +242,6 @@ pub(crate) fn poll_readable(descriptor: &impl std::os::fd::AsFd, timeout: Option
 
 #[cfg(test)]
 mod tests {
-    use std::fs::FileTimes;
-    use std::time::SystemTime;
-
     use super::*;
 
     const INTERVAL_NS: u64 = SAMPLE_INTERVAL.as_nanos() as u64;
@@ -218,60 +267,20 @@ mod tests {
         assert_eq!(list_after(50)[1], [8, 1, 52]);
     }
 
-    const STREAM_AGE: Duration = Duration::from_secs(1000);
-
-    fn add_stream(file: &File) -> Arc<InputStream> {
-        StreamMonitor { streams: Mutex::default() }.add_inherited_stream(file.try_clone().unwrap().into()).unwrap()
-    }
-
-    /// Whether a new agent takes a line that is written now for one from the last access, [`STREAM_AGE`] ago.
-    fn is_dated_from_last_access(reader: &File, mut writer: impl io::Write) -> bool {
-        let start_time = SystemClock.get_monotonic_time();
-        writer.write_all(b"\n").unwrap();
-        reader.set_times(FileTimes::new().set_accessed(SystemTime::now() - STREAM_AGE)).unwrap();
-        add_stream(reader).find_loss_start().unwrap() <= start_time.saturating_sub(STREAM_AGE.as_nanos() as u64 / 2)
-    }
-
     #[test]
-    fn ignores_the_times_that_a_new_socket_has_from_a_reused_inode() {
-        let [(old_reader, old_writer), (new_reader, new_writer)] = [(); 2].map(|()| {
-            let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
-            (File::from(OwnedFd::from(reader)), writer)
-        });
-        add_stream(&old_reader);
-        new_reader.set_modified(old_reader.metadata().unwrap().modified().unwrap()).unwrap();
-        assert!(is_dated_from_last_access(&old_reader, &old_writer));
-        assert!(!is_dated_from_last_access(&new_reader, &new_writer));
-    }
-
-    #[test]
-    fn dates_the_lines_of_a_read_only_named_pipe_from_before_the_first_write() {
-        let directory = tempfile::tempdir().unwrap();
+    fn dates_only_the_waiting_bytes_of_an_inherited_socket_or_named_pipe_from_the_start_of_the_clock() {
+        let (monitor, directory) = (StreamMonitor::start().unwrap(), tempfile::tempdir().unwrap());
         let path = directory.path().join("events");
         rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
-        let [mut writer, reader] =
-            [true, false].map(|can_write| File::options().read(true).write(can_write).open(&path).unwrap());
-        reader.set_times(FileTimes::new().set_accessed(SystemTime::now() - STREAM_AGE)).unwrap();
-        io::Write::write_all(&mut writer, b"first\n").unwrap();
-        let first_write_time = SystemClock.get_monotonic_time();
-        io::Write::write_all(&mut writer, b"second\n").unwrap();
-        writer.set_modified(SystemTime::now() + SAMPLE_INTERVAL).unwrap();
-        assert!(add_stream(&reader).find_loss_start().unwrap() <= first_write_time);
-    }
-
-    #[test]
-    fn ignores_the_last_access_of_a_named_pipe_that_was_closed_since() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("events");
-        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
-        let open_pipe =
-            || [true, false].map(|can_write| File::options().read(true).write(can_write).open(&path).unwrap());
-        for is_kept_open in [true, false] {
-            let _stream = is_kept_open.then_some(add_stream(&open_pipe()[1]));
-            let [writer, reader] = open_pipe();
-            assert_eq!(is_dated_from_last_access(&reader, &writer), is_kept_open);
+        let pipe = File::options().read(true).write(true).open(&path).unwrap();
+        let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        let [reader, writer] = [reader, writer].map(|socket| File::from(OwnedFd::from(socket)));
+        for (reader, mut writer) in [(&pipe, &pipe), (&reader, &writer)] {
+            let add_stream = || monitor.add_inherited_stream(reader.try_clone().unwrap().into()).unwrap();
+            let (start_time, stream) = (SystemClock.get_monotonic_time(), add_stream());
+            io::Write::write_all(&mut writer, b"\n").unwrap();
+            assert!(stream.find_loss_start().unwrap() >= start_time);
+            assert_eq!(add_stream().find_loss_start(), Some(0));
         }
-        let [supervised_pipe, _] = open_pipe();
-        assert!(is_dated_from_last_access(&supervised_pipe, &supervised_pipe));
     }
 }

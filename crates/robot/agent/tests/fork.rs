@@ -10,8 +10,7 @@ use cbb_client::Event;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[test]
-#[should_panic(expected = "the child keeps the stream open")]
-fn known_issue_connection_ends_with_the_parent_while_its_child_runs() {
+fn connection_ends_with_the_parent_while_its_child_runs() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("agent.sock");
     let listener = UnixListener::bind(&path).unwrap();

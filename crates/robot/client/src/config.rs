@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use cbb_format::{FleetId, Name};
+use cbb_format::{FleetId, Name, SourceDescription};
 use cbb_protocol::robot::NodeContact;
 use serde::{Deserialize, Serialize};
 
@@ -16,10 +16,24 @@ const MAX_INTERVAL_MS: u64 = 3_600_000;
 pub struct RobotConfig {
     pub fleet: FleetId,
     pub name: Name,
+    /// The sources that every run expects. The robot is incomplete while one of them is missing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub required_sources: Vec<String>,
     #[serde(default)]
     pub options: RobotOptions,
     /// Any nodes of the cluster. Each of them names the replicas of the robot's shard.
     pub nodes: Vec<NodeContact>,
+}
+
+impl RobotConfig {
+    /// Returns a message that names the first invalid setting.
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        let lengths = 1..=SourceDescription::MAX_NAME_BYTES;
+        match self.required_sources.iter().find(|name| !lengths.contains(&name.len())) {
+            Some(name) => Err(format!("required_sources has name={name:?}, whose length is outside {lengths:?}")),
+            None => self.options.validate(),
+        }
+    }
 }
 
 /// The settings of the robot library.
@@ -30,7 +44,7 @@ pub struct RobotOptions {
     pub spool_limit_bytes: u64,
     /// How often entries are sealed, synced to the spool and sent.
     pub seal_interval_ms: u64,
-    /// How often an idle robot seals a heartbeat.
+    /// How often an idle robot seals a watermark.
     pub heartbeat_interval_ms: u64,
     /// How often the unsealed tail is written between seals. 0 turns that off.
     pub tail_interval_ms: u64,

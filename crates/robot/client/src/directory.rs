@@ -54,13 +54,13 @@ impl RobotDirectory {
     pub fn read_config(&self) -> Result<RobotConfig, ClientError> {
         let config: Option<RobotConfig> = self.read_toml(CONFIG_FILE_NAME)?;
         let config = config.ok_or_else(|| ClientError::NotEnrolled(self.path.clone()))?;
-        config.options.validate().map_err(|reason| self.create_invalid_file_error(CONFIG_FILE_NAME, reason))?;
+        config.validate().map_err(|reason| self.create_invalid_file_error(CONFIG_FILE_NAME, reason))?;
         Ok(config)
     }
 
     /// Durably replaces `robot.toml`.
     pub fn write_config(&self, config: &RobotConfig) -> Result<(), ClientError> {
-        config.options.validate().map_err(|reason| self.create_invalid_file_error(CONFIG_FILE_NAME, reason))?;
+        config.validate().map_err(|reason| self.create_invalid_file_error(CONFIG_FILE_NAME, reason))?;
         self.write_toml(CONFIG_FILE_NAME, config)
     }
 
@@ -170,16 +170,6 @@ impl RobotDirectory {
     pub(crate) fn write_toml(&self, name: &str, value: &impl Serialize) -> Result<(), ClientError> {
         let text = toml::to_string(value).map_err(|error| self.create_invalid_file_error(name, error))?;
         self.write_file(name, text.as_bytes())
-    }
-
-    /// Writes `value` in place and without a sync, padded with spaces to `length` bytes.
-    pub(crate) fn overwrite_toml(&self, name: &str, value: &impl Serialize, length: usize) -> Result<(), ClientError> {
-        let text = toml::to_string(value).map_err(|error| self.create_invalid_file_error(name, error))?;
-        let (path, mut bytes) = (self.path.join(name), text.into_bytes());
-        bytes.resize(length.max(bytes.len()), b' ');
-        (self.file_system.open(&path, OpenMode::Write))
-            .and_then(|file| file.write_all_at(&bytes, 0))
-            .map_err(ClientError::from_io(&path))
     }
 
     fn read_key(&self, name: &str) -> Result<Option<SigningKey>, ClientError> {

@@ -54,7 +54,7 @@ impl Enrollment {
             }
         }
         let mut writer = ChainWriter::start_chain(platform, key, genesis.clone(), 0);
-        writer.record_shutdown();
+        writer.record_shutdown(true);
         let (segment, _) = writer.take_closed_segments().remove(0).encode(Compression::Fast);
         directory.write_file(UNUSED_GENESIS_FILE_NAME, &segment.descriptor.chain.0)?;
         directory.write_file(GENESIS_FILE_NAME, &segment.bytes)?;
@@ -92,7 +92,7 @@ impl Enrollment {
         }
         self.directory.remove_file(UNUSED_GENESIS_FILE_NAME)?;
         let Genesis { fleet, robot: name, .. } = self.genesis.clone();
-        self.directory.write_config(&RobotConfig { fleet, name, options, nodes })
+        self.directory.write_config(&RobotConfig { fleet, name, required_sources: Vec::new(), options, nodes })
     }
 }
 

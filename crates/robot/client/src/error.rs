@@ -20,6 +20,8 @@ pub enum ClientError {
     SpoolWrite(String),
     #[error(transparent)]
     Record(#[from] RecordError),
+    #[error(transparent)]
+    Source(#[from] SourceError),
 }
 
 impl ClientError {
@@ -56,4 +58,19 @@ impl RecordError {
     pub fn is_overflow(&self) -> bool {
         matches!(self, Self::SpoolFull { .. } | Self::SpoolStalled { .. })
     }
+}
+
+/// Why a source was not registered or removed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SourceError {
+    #[error("invalid source: {field} is {value}, outside {range:?}")]
+    OutOfRange { field: &'static str, value: u64, range: std::ops::RangeInclusive<u64> },
+    #[error("the robot has too many relays and inputs: limit={limit}")]
+    TooManyRelays { limit: usize },
+    #[error("no source has name={0:?}")]
+    Unknown(String),
+    #[error("source={0:?} is connected; stop it first")]
+    Connected(String),
+    #[error("source={0:?} is in required_sources; remove it from robot.toml and restart the agent")]
+    Required(String),
 }

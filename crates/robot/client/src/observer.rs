@@ -50,6 +50,9 @@ pub struct RobotStatus {
     pub refused_event_count: u64,
     #[serde(default)]
     pub overflow_entry_count: u64,
+    /// Up to 8 of the sources that are silent or missing, and so keep the robot incomplete.
+    #[serde(default)]
+    pub lost_sources: Vec<String>,
     /// The size of all segments sent, resends included.
     pub sent_bytes: u64,
     /// How often the live lane changed replica because an answer was late or a refusal.

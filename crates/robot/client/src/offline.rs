@@ -10,11 +10,13 @@ use cbb_platform::Platform;
 
 use crate::chain_writer::ChainWriter;
 use crate::clock_file::ClockFile;
-use crate::loss_file::LossFile;
 use crate::salvage::GENESIS_COPY_FILE_NAME;
+use crate::source_file::SourceFile;
+use crate::source_table::SourceId;
 use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory, SpoolIndex, SpoolWriter};
 use crate::{
-    ClientError, Event, InputQueue, Observer, Omissions, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions,
+    ClientError, Event, EventTime, InputQueue, Observer, Omissions, Receipt, Robot, RobotConfig, RobotDirectory,
+    RobotOptions,
 };
 
 /// An open robot directory without tasks, timers or sockets.
@@ -28,7 +30,7 @@ pub struct OfflineRobot {
     pub(crate) identity_key: SigningKey,
     pub(crate) chain: ChainWriter,
     pub(crate) clock_file: Option<ClockFile>,
-    pub(crate) loss_file: LossFile,
+    pub(crate) source_file: SourceFile,
     pub(crate) index: SpoolIndex,
     pub(crate) spool: Arc<SpoolDirectory>,
     pub(crate) spool_writer: SpoolWriter,
@@ -77,7 +79,15 @@ impl OfflineRobot {
 
         let limit_bytes = config.options.spool_limit_bytes;
         let mut state = contents.chain_state.take();
-        state.iter_mut().for_each(|state| state.has_unwritten_boot |= has_remote_source && state.is_shut_down);
+        let clock_id = platform.clock.read_monotonic_clock_id();
+        let source_file = SourceFile::open(directory.clone(), clock_id.clone());
+        // No declaration can state a start on another monotonic clock, so the downtime becomes an unclean restart.
+        let has_unknown_downtime = has_remote_source
+            || source_file
+                .get_state()
+                .is_none_or(|state| state.table.has_running_source() && !source_file.has_same_clock());
+        state.iter_mut().for_each(|state| state.has_unwritten_boot |= has_unknown_downtime && state.is_shut_down);
+        let previous_watermark = state.as_ref().and_then(|state| state.last_watermark);
         let signing_key = match &state {
             // A restored or cloned image would otherwise extend a forked chain for ever.
             Some(state) if spool.is_forked(state.last_seal.chain) => None,
@@ -85,14 +95,11 @@ impl OfflineRobot {
             Some(state) => directory.read_signing_key(state.key_id)?,
             None => None,
         };
-        let clock_id = platform.clock.read_monotonic_clock_id();
         let stored_clock = clock_id.as_ref().and_then(|clock_id| ClockFile::read(&directory, clock_id));
-        let loss_file = LossFile::new(directory.clone(), clock_id.clone());
         let predecessor = contents.head.map(|(_, head)| head).or_else(|| ClockFile::read_durable_head(&directory));
         let mut last_boot = None;
         let mut chain = if let Some((state, key)) = state.zip(signing_key) {
-            let lost_state = loss_file.read_state(&state);
-            let chain = ChainWriter::start_boot(&platform, key, &state, lost_state, limit_bytes, start_time);
+            let chain = ChainWriter::start_boot(&platform, key, &state, limit_bytes, start_time);
             last_boot = Some(chain.get_head().boot - 1 - u32::from(state.has_unwritten_boot));
             chain
         } else {
@@ -111,10 +118,15 @@ impl OfflineRobot {
         };
         let clock_file =
             clock_id.map(|id| ClockFile::add_boot(&directory, id, stored_clock, chain.get_head(), predecessor));
-        clock_file.iter().for_each(|clock_file| chain.inherit_clock(clock_file));
+        clock_file.iter().for_each(|clock_file| chain.inherit_clock(clock_file, previous_watermark));
+        let has_watermarks = !has_remote_source;
+        if has_watermarks {
+            let state = source_file.get_state().cloned().unwrap_or_default();
+            chain.start_sources(state, source_file.has_same_clock(), config.required_sources.clone());
+        }
         let mut robot = Self {
             clock_file,
-            loss_file,
+            source_file,
             spool_writer: SpoolWriter::new(spool.clone(), contents.next_file_number),
             index: SpoolIndex::new(contents),
             unwritten_segments: Vec::new(),
@@ -143,7 +155,9 @@ impl OfflineRobot {
 
     /// Records `event`, and writes a segment if that fills one.
     pub fn record(&mut self, event: &Event<'_>) -> Result<Receipt, ClientError> {
-        let receipt = self.chain.record_event(event, None, &mut Omissions::default(), self.index.get_file_bytes())?;
+        let (omissions, spool_bytes) = (&mut Omissions::default(), self.index.get_file_bytes());
+        let receipt = self.chain.record_event(event, SourceId::EMBEDDED, EventTime::Now, omissions, spool_bytes)?;
+        self.chain.record_due_watermark(spool_bytes);
         self.write_closed_segments()?;
         Ok(receipt)
     }
@@ -156,7 +170,8 @@ impl OfflineRobot {
 
     /// Durably ends the boot.
     pub fn shutdown(mut self) -> Result<(), ClientError> {
-        self.chain.record_shutdown();
+        self.source_file.write_state(self.chain.get_source_state());
+        self.chain.record_shutdown(self.source_file.get_state().is_some());
         self.write_closed_segments()
     }
 

@@ -13,12 +13,14 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::chain_writer::ChainWriter;
 use crate::shared::{Recording, Shared, Uplink};
+use crate::source_file::SourceState;
+use crate::source_table::SourceId;
 use crate::uplink::{Pacer, run_backlog_lane, run_live_lane};
 use crate::writer::Writer;
 use crate::{
-    Arrival, ClientError, Event, InputState, Observer, OfflineRobot, Omissions, Receipt, RecordError, RobotStatus,
+    Arrival, ClientError, Event, EventTime, InputState, Observer, OfflineRobot, Omissions, Receipt, RecordError,
+    Registration, RobotStatus, Source, SourceError,
 };
 
 /// Above this many unwritten bytes, a producer that can wait should flush.
@@ -27,6 +29,11 @@ const CONGESTED_WRITE_BUFFER_BYTES: u64 = 2 << 20;
 const ANCHOR_TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest that a shutdown waits for the uncertainty of its time to pass.
 const MAX_UNCERTAINTY_DELAY: Duration = Duration::from_secs(1);
+/// The longest that a shutdown waits for the sources' watermarks to reach its start, and the interval of that check.
+const SOURCE_ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
+const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a shutdown waits until the sources are stored.
+const SOURCE_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a shutdown waits for a stalled disk.
 const SHUTDOWN_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Keeps deadlines representable.
@@ -70,6 +77,9 @@ impl Robot {
                 is_writer_idle: false,
                 should_stop_writer: false,
                 spool_error: None,
+                forced_source_write_count: 0,
+                written_source_revision: 0,
+                are_sources_stored: robot.source_file.get_state().is_some(),
             }),
             uplink: Mutex::new(Uplink {
                 index: robot.index,
@@ -87,7 +97,6 @@ impl Robot {
             }),
             pacer: Mutex::new(Pacer::new(robot.config.options.upload_limit_bytes_per_second, Instant::now())),
             boot_replicas: robot.directory.read_replicas(),
-            loss_file: Arc::new(robot.loss_file.into()),
             sent_bytes: 0.into(),
             wake_writer: Notify::new(),
             wake_live_lane: Notify::new(),
@@ -100,7 +109,8 @@ impl Robot {
         });
         let (running, ended) = tokio::sync::mpsc::channel(1);
         let tasks = Tasks { writer: TaskGroup::default(), lanes: TaskGroup::default(), ended: ended.into() };
-        let mut writer = Writer::new(robot.spool.clone(), robot.spool_writer, robot.unwritten_segments);
+        let mut writer =
+            Writer::new(robot.spool.clone(), robot.spool_writer, robot.source_file, robot.unwritten_segments);
         if robot.has_writer_thread {
             writer.prefault_builders(&shared);
             let (abort_guard, aborted) = tokio::sync::oneshot::channel();
@@ -132,7 +142,7 @@ impl Robot {
 
     /// Like [`Robot::record`], for an event that already lacks `omissions`. Adds to them.
     pub fn record_with_omissions(&self, event: &Event<'_>, omissions: &mut Omissions) -> Result<Receipt, RecordError> {
-        self.update_chain(|chain, spool_bytes| chain.record_event(event, None, omissions, spool_bytes))
+        self.record_embedded_event(event, EventTime::Now, omissions)
     }
 
     /// Like [`Robot::record_with_omissions`], for an event that has waited since `arrival`. Its age counts from then.
@@ -142,56 +152,51 @@ impl Robot {
         arrival: Arrival,
         omissions: &mut Omissions,
     ) -> Result<Receipt, RecordError> {
-        self.update_chain(|chain, spool_bytes| chain.record_event(event, Some(arrival), omissions, spool_bytes))
+        self.record_embedded_event(event, EventTime::Received(arrival), omissions)
     }
 
-    /// Calls `update` with the chain and the spool's size, and wakes the writer if that gives it work.
-    fn update_chain<T>(&self, update: impl FnOnce(&mut ChainWriter, u64) -> T) -> T {
-        let mut recording = self.shared.recording.lock();
-        let (sequence, spool_bytes) = (recording.chain.get_head().sequence, recording.spool_bytes);
-        let result = update(&mut recording.chain, spool_bytes);
-        let has_work = recording.chain.get_head().sequence != sequence || recording.chain.has_unrecorded_loss();
-        let should_wake_writer =
-            has_work && (std::mem::take(&mut recording.is_writer_idle) || recording.chain.is_seal_due());
-        drop(recording);
-        if should_wake_writer {
-            self.shared.wake_writer.notify_one();
-        }
-        result
+    fn record_embedded_event(
+        &self,
+        event: &Event<'_>,
+        time: EventTime,
+        omissions: &mut Omissions,
+    ) -> Result<Receipt, RecordError> {
+        (self.shared).update_chain(|chain, spool_bytes| {
+            chain.record_event(event, SourceId::EMBEDDED, time, omissions, spool_bytes)
+        })
     }
 
     /// Declares `event_count` events, the first of them `age` ago, as lost before they reached
     /// the robot library. That span is then incomplete. An `event_count` of 0 is an unknown number.
     pub fn report_dropped_events(&self, event_count: u64, age: Duration) {
-        let age_ns = age.as_nanos().try_into().unwrap_or(u64::MAX);
-        self.update_chain(|chain, _| chain.count_refusals(event_count, age_ns));
+        if event_count > 0 || !age.is_zero() {
+            let age_ns = age.as_nanos().try_into().unwrap_or(i64::MAX);
+            let start_time = self.get_monotonic_time().cast_signed() - age_ns;
+            self.shared.update_chain(|chain, _| chain.report_loss(SourceId::EMBEDDED, event_count, start_time));
+        }
     }
 
     /// Declares an unknown number of events as lost from `monotonic_time` until now.
     pub fn report_loss_since(&self, monotonic_time: u64) {
-        self.update_chain(|chain, _| {
-            chain.count_refusals(0, self.get_monotonic_time().saturating_sub(monotonic_time) + 1)
-        });
+        self.shared.update_chain(|chain, _| chain.report_loss(SourceId::EMBEDDED, 0, monotonic_time.cast_signed()));
     }
 
-    /// Makes the zone, the losses and the spans of late events so far outlast a crash of this process, and has the
-    /// next boot declare a lost retained event. It waits for no sync.
-    pub async fn store_pending_state(&self) {
-        let get_pending_state = || self.shared.recording.lock().chain.get_pending_state();
-        if get_pending_state().is_none() {
-            return;
-        }
-        let mut file = self.shared.loss_file.clone().lock_owned().await;
-        if let Some(state) = get_pending_state().filter(|state| !file.has_state(state)) {
-            let chain = self.shared.chain;
-            self.shared.platform.run_blocking(WorkClass::Disk, move || file.write_state(chain, state)).await;
-        }
+    /// Adds a source that has no event before the monotonic time `start_time` less its `max_age_ms`, or resumes
+    /// its session. The robot is then covered only as far as the source advances its watermark.
+    pub fn register_source(&self, registration: Registration, start_time: u64) -> Result<Source, SourceError> {
+        let (id, is_reopened) =
+            self.shared.update_sources(|sources, now| sources.register_source(registration, start_time, now))?;
+        Ok(Source::new(self.shared.clone(), id, is_reopened))
     }
 
-    /// Returns the number of losses and late events whose time earlier entries could have covered.
-    /// Only after [`Robot::flush`] does a power cut or a salvage leave that time incomplete.
-    pub fn get_backdated_loss_count(&self) -> u64 {
-        self.shared.recording.lock().chain.get_backdated_loss_count()
+    /// Stops expecting the missing source `name`. The span until now stays incomplete.
+    pub fn remove_source(&self, name: &str) -> Result<(), SourceError> {
+        self.shared.update_sources(|sources, now| sources.remove_source(name, now))
+    }
+
+    /// Waits until the registrations and removals so far are durable. Returns `false` if their write has failed.
+    pub async fn store_sources(&self) -> bool {
+        self.shared.store_sources().await
     }
 
     /// Declares that the events come from a remote source, and its state. A shutdown then records
@@ -320,7 +325,8 @@ impl Robot {
             (recording.chain.get_refused_event_count(), recording.chain.get_spool_limit());
         let (durable_entry_count, overflow_entry_count) =
             (recording.chain.get_durable_count(), recording.chain.get_overflow_entry_count());
-        let follows_shutdown = recording.chain.follows_shutdown();
+        let (follows_shutdown, lost_sources) =
+            (recording.chain.follows_shutdown(), recording.chain.list_lost_sources());
         drop(recording);
         let uplink = shared.uplink.lock();
         RobotStatus {
@@ -342,6 +348,7 @@ impl Robot {
             spool_limit_bytes,
             refused_event_count,
             overflow_entry_count,
+            lost_sources,
             sent_bytes: shared.sent_bytes.load(Ordering::Relaxed),
             hedge_count: uplink.hedge_count,
             spool_error,
@@ -363,11 +370,18 @@ impl Robot {
         let shared = &self.shared;
         let is_paused = shared.uplink.lock().is_paused;
         let deadline = Instant::now() + if is_paused { Duration::ZERO } else { drain_timeout.min(MAX_DRAIN_TIMEOUT) };
+        let (mut covered_time, source_deadline) = (self.get_monotonic_time(), Instant::now() + SOURCE_ADVANCE_TIMEOUT);
         if !is_paused {
             let _ = timeout_at(deadline, self.wait_for_anchor()).await;
-            // The shutdown entry covers a window that ended before this call only if it is certainly later.
+            // The last watermark covers a window that ended before this call only if it is certainly later.
             let uncertainty = shared.recording.lock().chain.get_time_uncertainty();
             tokio::time::sleep_until(deadline.min(Instant::now() + uncertainty.min(MAX_UNCERTAINTY_DELAY))).await;
+            covered_time += uncertainty.min(MAX_UNCERTAINTY_DELAY).as_nanos() as u64;
+        }
+        while Instant::now() < source_deadline
+            && !shared.update_sources(|sources, _| sources.have_sources_passed(covered_time))
+        {
+            tokio::time::sleep(SOURCE_POLL_INTERVAL).await;
         }
         deadline
     }
@@ -375,7 +389,12 @@ impl Robot {
     /// The rest of [`Robot::shutdown`], which begins with the shutdown entry.
     pub async fn finish_shutdown(&self, deadline: Instant) -> Result<bool, ClientError> {
         let shared = &self.shared;
-        shared.recording.lock().chain.record_shutdown();
+        // The next run continues from the sources' present watermarks.
+        let has_sources = shared.recording.lock().chain.get_source_state() != SourceState::default();
+        shared.recording.lock().forced_source_write_count += u64::from(has_sources);
+        shared.wake_writer.notify_one();
+        let are_sources_stored = timeout(SOURCE_WRITE_TIMEOUT, shared.store_sources()).await.unwrap_or(false);
+        shared.recording.lock().chain.record_shutdown(are_sources_stored);
         let _ = timeout_at(deadline, self.wait_until_saved()).await;
         let is_declared = timeout_at(deadline, self.declare_missing_entries()).await.is_ok();
         self.tasks.lanes.stop();

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::chain_writer::ChainWriter;
-use crate::loss_file::LossFile;
+use crate::source_table::SourceTable;
 use crate::spool::SpoolIndex;
 use crate::uplink::Pacer;
 use crate::{ClientError, Observer, RobotConfig, RobotDirectory};
@@ -27,6 +27,18 @@ pub(crate) struct Recording {
     /// The writer must make the acknowledgements durable, and end.
     pub should_stop_writer: bool,
     pub spool_error: Option<String>,
+    /// The number of writes of the sources that were requested although their revision had not changed.
+    pub forced_source_write_count: u64,
+    /// The result of [`Recording::get_source_revision`] that the writer has last tried to store.
+    pub written_source_revision: u64,
+    /// Whether that write has succeeded.
+    pub are_sources_stored: bool,
+}
+
+impl Recording {
+    pub fn get_source_revision(&self) -> u64 {
+        self.chain.get_source_revision() + self.forced_source_write_count
+    }
 }
 
 /// What the lanes share.
@@ -61,8 +73,6 @@ pub(crate) struct Shared {
     pub recording: Mutex<Recording>,
     pub uplink: Mutex<Uplink>,
     pub pacer: Mutex<Pacer>,
-    /// It is locked before `recording`, and during its I/O.
-    pub loss_file: Arc<tokio::sync::Mutex<LossFile>>,
     pub sent_bytes: AtomicU64,
     pub wake_writer: Notify,
     pub wake_live_lane: Notify,
@@ -74,6 +84,40 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    /// Calls `update` with the chain and the spool's size, and wakes the writer if that gives it work.
+    pub fn update_chain<T>(&self, update: impl FnOnce(&mut ChainWriter, u64) -> T) -> T {
+        let mut recording = self.recording.lock();
+        let (sequence, spool_bytes) = (recording.chain.get_head().sequence, recording.spool_bytes);
+        let revision = recording.chain.get_source_revision();
+        let result = update(&mut recording.chain, spool_bytes);
+        let has_work = recording.chain.get_head().sequence != sequence || recording.chain.has_unrecorded_loss();
+        let should_wake_writer = (has_work
+            && (std::mem::take(&mut recording.is_writer_idle)
+                || recording.chain.is_seal_due()
+                || recording.chain.has_pending_retraction()))
+            || recording.chain.get_source_revision() != revision;
+        drop(recording);
+        if should_wake_writer {
+            self.wake_writer.notify_one();
+        }
+        result
+    }
+
+    /// Calls `update` with the source table and the present monotonic time.
+    pub fn update_sources<T>(&self, update: impl FnOnce(&mut SourceTable, u64) -> T) -> T {
+        self.update_chain(|chain, _| chain.update_sources(update))
+    }
+
+    /// Waits until the writer has tried to store the present sources, and returns whether it has succeeded.
+    pub async fn store_sources(&self) -> bool {
+        let revision = self.recording.lock().get_source_revision();
+        self.wait_until(|| {
+            let recording = self.recording.lock();
+            (recording.written_source_revision >= revision).then_some(recording.are_sources_stored)
+        })
+        .await
+    }
+
     /// Waits until `check`, which is evaluated after all progress, returns a value.
     pub async fn wait_until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
         loop {
@@ -88,6 +132,10 @@ impl Shared {
     /// Seals the head now, and returns the number of entries that will then be durable.
     pub fn request_seal(&self) -> u64 {
         let mut recording = self.recording.lock();
+        if recording.chain.has_unsealed_event() {
+            let spool_bytes = recording.spool_bytes;
+            recording.chain.record_due_watermark(spool_bytes);
+        }
         recording.chain.close_segment();
         let entry_count = recording.chain.get_head().sequence + 1;
         drop(recording);

@@ -13,9 +13,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::chain_writer::{ClosedSegment, recycle_builder};
 use crate::shared::Shared;
+use crate::source_file::{SourceFile, SourceState};
 use crate::spool::{EncodedSegment, LivePriority, SEGMENT_TARGET_BYTES, SpoolDirectory, SpoolWriter};
 
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
+const SOURCE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// More than this at once is a burst, which is expedited only if it has an urgent event.
 const MAX_EXPEDITED_BYTES: u64 = 64 << 10;
 
@@ -45,6 +47,7 @@ struct Schedule {
 enum Work {
     Segments { segments: Vec<ClosedSegment>, priority: LivePriority },
     Tail(EncodedSegment),
+    Sources { state: SourceState, revision: u64 },
 }
 
 impl Schedule {
@@ -59,9 +62,6 @@ impl Schedule {
             self.seal_at = now + seal_interval;
             self.tail_at = options.get_tail_interval().map(|_| now);
         }
-        if now >= self.seal_at {
-            chain.check_unread_input();
-        }
         // A loss that finds no space stays counted for the next attempt.
         let _ = chain.record_loss(recording.spool_bytes);
         let priority = if chain.has_urgent_event() {
@@ -73,16 +73,20 @@ impl Schedule {
         };
         let mut is_period_over = now >= self.seal_at;
         if is_period_over && self.is_idle {
-            chain.record_idle_heartbeat(recording.spool_bytes);
+            chain.record_idle_entry(recording.spool_bytes);
             self.seal_at = now + compute_heartbeat_delay(chain.read_hlc(), heartbeat_interval);
         } else if is_period_over && !chain.has_unsealed_event() {
             (self.is_idle, recording.is_writer_idle, is_period_over) = (true, true, false);
-            (self.seal_at, self.tail_at) = (now + heartbeat_interval.saturating_sub(seal_interval), None);
+            let idle_duration = chain.get_watermark_age().unwrap_or_default().max(seal_interval);
+            (self.seal_at, self.tail_at) = (now + heartbeat_interval.saturating_sub(idle_duration), None);
         } else if is_period_over {
             self.seal_at = Some(self.seal_at + seal_interval).filter(|&at| at > now).unwrap_or(now + seal_interval);
             self.tail_at = options.get_tail_interval().map(|interval| now + interval);
         }
         if is_period_over || chain.is_seal_due() || recording.should_stop_writer {
+            if !(is_period_over && self.is_idle) {
+                chain.record_due_watermark(recording.spool_bytes);
+            }
             chain.close_segment();
             return Some(Work::Segments { segments: chain.take_closed_segments(), priority });
         }
@@ -105,6 +109,11 @@ impl Schedule {
 pub(crate) struct Writer {
     spool: Arc<SpoolDirectory>,
     writer: SpoolWriter,
+    source_file: SourceFile,
+    /// When a failed write of the sources is repeated.
+    source_retry_at: Option<Instant>,
+    /// Whether the last work was a write of the sources.
+    has_written_sources: bool,
     schedule: Schedule,
     /// Segments whose write has not succeeded yet.
     unwritten: Vec<EncodedSegment>,
@@ -124,9 +133,26 @@ impl Wake for ThreadWaker {
 }
 
 impl Writer {
-    pub fn new(spool: Arc<SpoolDirectory>, writer: SpoolWriter, unwritten: Vec<EncodedSegment>) -> Self {
+    pub fn new(
+        spool: Arc<SpoolDirectory>,
+        writer: SpoolWriter,
+        source_file: SourceFile,
+        unwritten: Vec<EncodedSegment>,
+    ) -> Self {
         let schedule = Schedule { is_idle: false, seal_at: Instant::now(), tail_at: None, tail_sequence: 0 };
-        Self { spool, writer, schedule, unwritten, is_fork_marked: false, resident_bytes: 0, should_stop: false }
+        let source_retry_at = source_file.get_state().is_none().then(Instant::now);
+        Self {
+            spool,
+            writer,
+            source_file,
+            source_retry_at,
+            has_written_sources: false,
+            schedule,
+            unwritten,
+            is_fork_marked: false,
+            resident_bytes: 0,
+            should_stop: false,
+        }
     }
 
     /// Keeps two whole segments of buffers resident, so that no record call takes a page fault.
@@ -191,7 +217,21 @@ impl Writer {
     }
 
     fn take_work(&mut self, shared: &Shared, now: Instant) -> Option<Work> {
-        self.should_stop = shared.recording.lock().should_stop_writer;
+        let recording = shared.recording.lock();
+        let revision = recording.get_source_revision();
+        let is_source_write_due = revision != recording.written_source_revision
+            || self.source_retry_at.is_some_and(|retry_at| now >= retry_at);
+        // Segments and sources take turns, so that many registrations delay no seal for long.
+        self.has_written_sources =
+            is_source_write_due && !self.has_written_sources && !recording.chain.has_urgent_event();
+        if is_source_write_due {
+            shared.wake_writer.notify_one();
+        }
+        if self.has_written_sources {
+            return Some(Work::Sources { state: recording.chain.get_source_state(), revision });
+        }
+        self.should_stop = recording.should_stop_writer;
+        drop(recording);
         match self.schedule.take_work(shared, now) {
             Some(Work::Tail(_)) | None if !self.unwritten.is_empty() => {
                 Some(Work::Segments { segments: Vec::new(), priority: LivePriority::Normal })
@@ -204,6 +244,15 @@ impl Writer {
         match work {
             Work::Segments { segments, priority } => {
                 write_segments(shared, self, segments, priority, self.should_stop, now)
+            }
+            Work::Sources { state, revision } => {
+                self.source_file.write_state(state);
+                let is_stored = self.source_file.get_state().is_some();
+                self.source_retry_at = (!is_stored).then(|| now + SOURCE_RETRY_DELAY);
+                let mut recording = shared.recording.lock();
+                (recording.written_source_revision, recording.are_sources_stored) = (revision, is_stored);
+                drop(recording);
+                shared.progress.notify_waiters();
             }
             // The next seal writes the same entries, and reports a failing disk.
             Work::Tail(tail) => drop(self.writer.write_tail(&tail, shared.config.options.sync_tail)),

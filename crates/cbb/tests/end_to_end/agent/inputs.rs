@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_agent::messages::Command;
-use cbb_agent::{InputTable, Recorder, SocketServer, StreamMonitor};
+use cbb_agent::{Recorder, SocketServer, StreamMonitor};
 use cbb_client::{Arrival, Event, MAX_EVENT_DELAY, OfflineRobot, Omissions, RobotDirectory};
 use cbb_platform::{Clock, Platform, SystemClock};
 use jiff::Timestamp;
@@ -159,34 +159,26 @@ async fn names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_slow_start(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the line is dated after its write")]
-async fn known_issue_line_of_a_named_pipe_with_a_hidden_holder_is_dated_late() {
+async fn dates_a_line_of_a_named_pipe_from_the_previous_run_whoever_holds_the_pipe() {
     let cluster = start_cluster_with_cart().await;
-    // On a loaded machine, a run without an anchor can have wide enough intervals by chance.
-    for attempt in 0..10 {
-        run_agent(&cluster, "cart", "", "").await.assert_success();
-        let [path, alias] = ["events", "alias"].map(|name| cluster.get_path(format!("{name}-{attempt}")));
-        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
-        // The agent finds holders by their path, so a hard link hides this process as another user id would.
-        std::fs::hard_link(&path, &alias).unwrap();
-        let [mut writer, _holder] =
-            [true, false].map(|can_write| std::fs::File::options().read(true).write(can_write).open(&alias).unwrap());
-        writer.write_all(b"{\"type\": \"stop\"}\n").unwrap();
-        let time = Timestamp::now();
-        drop(writer);
-        tokio::time::sleep(4 * MAX_EVENT_DELAY).await;
-        let script = r#"exec 3>"$2" <"$2"; echo '{"type": "go"}' >&3; exec "$0" agent --stdio --robot-dir "$1" 3>&-"#;
-        let mut command = tokio::process::Command::new("sh");
-        command
-            .args(["-c", script, crate::harness::EXECUTABLE])
-            .args([cluster.get_path("cart"), path])
-            .kill_on_drop(true);
-        assert!(command.output().await.unwrap().status.success());
-        let answer = run_query(&cluster, &select_since(time)).await;
-        let event = list_events(&answer).into_iter().rfind(|event| event["type"] == "stop").unwrap();
-        let earliest: Timestamp = event["earliest"].as_str().unwrap().parse().unwrap();
-        assert!(earliest <= time, "the line is dated after its write");
-    }
+    run_agent(&cluster, "cart", "", "").await.assert_success();
+    let [path, alias] = ["events", "alias"].map(|name| cluster.get_path(name));
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    std::fs::hard_link(&path, &alias).unwrap();
+    let [mut writer, _holder] =
+        [true, false].map(|can_write| std::fs::File::options().read(true).write(can_write).open(&alias).unwrap());
+    writer.write_all(b"{\"type\": \"stop\"}\n").unwrap();
+    let time = Timestamp::now();
+    drop(writer);
+    tokio::time::sleep(4 * MAX_EVENT_DELAY).await;
+    let script = r#"exec 3>"$2" <"$2"; echo '{"type": "go"}' >&3; exec "$0" agent --stdio --robot-dir "$1" 3>&-"#;
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", script, crate::harness::EXECUTABLE]).args([cluster.get_path("cart"), path]).kill_on_drop(true);
+    assert!(command.output().await.unwrap().status.success());
+    let answer = run_query(&cluster, &select_since(time)).await;
+    let event = list_events(&answer).into_iter().rfind(|event| event["type"] == "stop").unwrap();
+    let earliest: Timestamp = event["earliest"].as_str().unwrap().parse().unwrap();
+    assert!(earliest <= time, "the line is dated after its write");
 }
 
 #[tokio::test]
@@ -241,11 +233,8 @@ async fn confirms_no_retained_value_whose_successor_was_answered_and_lost_in_a_c
         run_agent(&cluster, "cart", "", "").await.assert_success();
         let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time}")).await;
         assert_eq!(list_field(&answer["findings"], "kind"), expected_kinds);
-        // Any unclean restart gives that finding. Only `loss.toml` makes the next run declare the successor.
-        let answer = run_query(&cluster, &format!("--site plant --from {start} --to {time} --include-system")).await;
-        let events = crate::robot_session::list_events(&answer);
-        let is_written = events.iter().filter(|it| it["type"] == "speed_limit" && it["context"] != true).count() == 2;
-        assert_ne!(is_written, list_field(&answer["events"], "type").contains(&"cbb.overflow"), "{answer}");
+        let answer = run_query(&cluster, &format!("--site plant --from {start} --to {time}")).await;
+        assert_eq!(list_field(&answer["incomplete"], "reason").contains(&"unclean_restart"), is_killed, "{answer}");
     }
 }
 
@@ -260,6 +249,27 @@ async fn wait_for_covered_time(cluster: &TestCluster, agent: &mut RunningAgent) 
     .await
 }
 
+/// Sends `request`, and kills the agent once the request's entries are durable. No flush asks for that.
+async fn kill_after_retraction(mut agent: RunningAgent, request: &Value) {
+    let get_status =
+        async |agent: &mut RunningAgent| agent.send_request(json!({"command": "get_status"})).await["status"].take();
+    let earlier_status = get_status(&mut agent).await;
+    assert!(agent.send_request(request).await["error"].is_null());
+    let agent = tokio::sync::Mutex::new(agent);
+    tokio::time::timeout(
+        Duration::from_secs(30),
+        wait_until("the retraction is durable", async || {
+            let status = get_status(&mut *agent.lock().await).await;
+            let is_durable =
+                status["durable_entry_count"].as_u64() > earlier_status["last_sequence"].as_u64().map(|it| it + 2);
+            (is_durable && status["overflow_entry_count"] != earlier_status["overflow_entry_count"]).then_some(())
+        }),
+    )
+    .await
+    .expect("the retraction waits for the seal interval of 60 s");
+    agent.into_inner().kill().await;
+}
+
 #[tokio::test]
 async fn salvage_names_the_span_of_a_late_request_that_was_answered() {
     let cluster = start_cluster_with_rarely_written_cart().await;
@@ -269,15 +279,14 @@ async fn salvage_names_the_span_of_a_late_request_that_was_answered() {
         let time = wait_for_covered_time(&cluster, &mut agent).await;
         agent.send_request(json!({"command": "pause_upload"})).await;
         request["age_ms"] = json!(Timestamp::now().duration_since(time).as_millis());
-        assert!(agent.send_request(&request).await["error"].is_null());
-        agent.kill().await;
+        kill_after_retraction(agent, &request).await;
         cluster.run("robot salvage cart").await.assert_success();
         assert_eq!(list_reasons_at(&cluster, time, "").await, BTreeSet::from(["overflow".into()]), "request={request}");
     }
 }
 
 #[tokio::test]
-async fn names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash() {
+async fn names_the_span_of_a_late_request_that_was_answered_before_a_crash() {
     let cluster = start_cluster_with_rarely_written_cart().await;
     for (mut request, is_late) in [
         (json!({"type": "obstacle"}), true),
@@ -289,9 +298,11 @@ async fn names_the_span_of_a_late_request_that_was_answered_and_lost_in_a_crash(
         let time = wait_for_covered_time(&cluster, &mut agent).await;
         if is_late {
             request["age_ms"] = json!(Timestamp::now().duration_since(time).as_millis());
+            kill_after_retraction(agent, &request).await;
+        } else {
+            assert!(agent.send_request(&request).await["error"].is_null());
+            agent.kill().await;
         }
-        assert!(agent.send_request(&request).await["error"].is_null());
-        agent.kill().await;
         run_agent(&cluster, "cart", "", "").await.assert_success();
         // A further run does not declare that loss again.
         let later_time = Timestamp::now();
@@ -459,7 +470,11 @@ async fn names_the_span_of_an_input_across_a_crash_and_a_second_restart() {
     let cluster = start_cluster_with_cart().await;
     let mut agent = start_stdio_agent_with_input(&cluster).await;
     agent.kill().await.unwrap();
-    assert_eq!(list_reasons_of_run_without_input(&cluster).await, ["overflow".into()].into());
+    for _ in 0..2 {
+        let agent = start_socket_agent(&cluster).await;
+        assert_input_is_missing(&cluster, "/odom").await;
+        stop_socket_agent(agent).await;
+    }
 }
 
 /// The clocks of a machine that booted at this reading of the system's monotonic clock.
@@ -495,12 +510,10 @@ async fn names_missing_input_since_a_reboot_and_covers_the_downtime() {
         let robot = OfflineRobot::open(platform, &directory).unwrap().start(Arc::new(()));
         let time_before_input = get_covered_time(&cluster).await;
         if is_relay {
-            let server = SocketServer::bind(&cluster.get_path("agent.sock")).unwrap();
+            let server = SocketServer::bind(&cluster.get_path("agent.sock"), StreamMonitor::start().unwrap()).unwrap();
             let lines = b"{\"command\": \"open_input\", \"name\": \"/odom\"}\n{\"command\": \"close_input\"}\n";
             UnixStream::connect(cluster.get_path("agent.sock")).unwrap().write_all(lines).unwrap();
-            server
-                .serve(&robot, &StreamMonitor::start().unwrap(), InputTable::open(&directory, &robot), async {})
-                .await;
+            server.serve(&robot, async {}).await;
         } else {
             let arrival = Arrival { earliest: write_time, latest: robot.get_monotonic_time() };
             let event = Event { event_type: "stop", ..Event::default() };
@@ -516,74 +529,31 @@ async fn names_missing_input_since_a_reboot_and_covers_the_downtime() {
 }
 
 #[tokio::test]
-async fn boot_in_which_a_relay_never_starts_is_incomplete() {
+async fn boot_in_which_a_relay_never_starts_is_incomplete_until_its_removal() {
     let cluster = start_cluster_with_cart().await;
-    run_agent_with_input(&cluster).await;
+    start_stdio_agent_with_input(&cluster).await.kill().await.unwrap();
     for _ in 0..2 {
         change_clock_of_inputs(&cluster);
         let agent = start_socket_agent(&cluster).await;
-        wait_for_reasons(&cluster, &["overflow"]).await;
-        let time = Timestamp::now();
-        wait_for_reasons(&cluster, &["overflow"]).await;
+        assert_input_is_missing(&cluster, "/odom").await;
         stop_socket_agent(agent).await;
-        assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
     }
-    // A restart of the agent confirms the relay's removal, also for later boots.
-    for _ in 0..2 {
-        let agent = start_socket_agent(&cluster).await;
-        get_covered_time(&cluster).await;
-        stop_socket_agent(agent).await;
-        change_clock_of_inputs(&cluster);
-    }
-}
-
-#[tokio::test]
-async fn boot_is_covered_once_each_relay_has_opened_any_of_its_inputs() {
-    let cluster = start_cluster_with_cart().await;
-    let start_relay = |names: &[&str]| connect_relay(&cluster, names);
     let agent = start_socket_agent(&cluster).await;
-    let relays = [start_relay(&["/odom", "/scan"]), start_relay(&["can0"])];
+    cluster.run("agent remove-source /scan --socket agent.sock").await.assert_error(1, "no source has");
+    cluster.run("agent remove-source /odom --socket agent.sock").await.assert_success();
+    get_covered_time(&cluster).await;
     stop_socket_agent(agent).await;
-    drop(relays);
     change_clock_of_inputs(&cluster);
-
     let agent = start_socket_agent(&cluster).await;
-    let _first_relay = start_relay(&["/scan", "/map"]);
-    wait_for_reasons(&cluster, &["overflow"]).await;
-    let time = Timestamp::now();
-    wait_for_reasons(&cluster, &["overflow"]).await;
-    assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
-    let _second_relay = start_relay(&["can0"]);
     get_covered_time(&cluster).await;
     stop_socket_agent(agent).await;
 }
 
 #[tokio::test]
-async fn relay_that_restarts_with_fewer_inputs_is_expected_once_after_a_reboot() {
-    for is_overlapping in [false, true] {
-        let cluster = start_cluster_with_cart().await;
-        let agent = start_socket_agent(&cluster).await;
-        let old_relay = connect_relay(&cluster, &["/odom", "/scan"]);
-        let new_relay = is_overlapping.then(|| connect_relay(&cluster, &["/map", "/scan"]));
-        old_relay.execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
-        let new_relay = new_relay.unwrap_or_else(|| connect_relay(&cluster, &["/map", "/scan"]));
-        stop_socket_agent(agent).await;
-        drop(new_relay);
-        change_clock_of_inputs(&cluster);
-
-        let agent = start_socket_agent(&cluster).await;
-        wait_for_reasons(&cluster, &["overflow"]).await;
-        let _relay = connect_relay(&cluster, &["/map"]);
-        get_covered_time(&cluster).await;
-        stop_socket_agent(agent).await;
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "the boot without the second relay is covered")]
-async fn known_issue_missing_relay_that_shares_an_input_is_incomplete() {
+async fn boot_is_covered_once_each_input_that_was_not_closed_is_open() {
     let cluster = start_cluster_with_cart().await;
     let agent = start_socket_agent(&cluster).await;
+    connect_relay(&cluster, &["/map", "/scan"]).execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
     let relays = [connect_relay(&cluster, &["/scan", "/odom"]), connect_relay(&cluster, &["/camera", "/odom"])];
     stop_socket_agent(agent).await;
     drop(relays);
@@ -591,9 +561,10 @@ async fn known_issue_missing_relay_that_shares_an_input_is_incomplete() {
 
     let agent = start_socket_agent(&cluster).await;
     let _first_relay = connect_relay(&cluster, &["/scan", "/odom"]);
-    let reasons = list_reasons_at(&cluster, get_covered_time(&cluster).await, "").await;
+    assert_input_is_missing(&cluster, "/camera").await;
+    let _second_relay = connect_relay(&cluster, &["/camera"]);
+    get_covered_time(&cluster).await;
     stop_socket_agent(agent).await;
-    assert!(!reasons.is_empty(), "the boot without the second relay is covered");
 }
 
 fn connect_relay(cluster: &TestCluster, names: &[&str]) -> Recorder {
@@ -608,7 +579,7 @@ fn connect_relay(cluster: &TestCluster, names: &[&str]) -> Recorder {
 async fn start_stdio_agent_with_input(cluster: &TestCluster) -> Child {
     let mut agent = start_stdio_agent(cluster).await;
     agent.stdin.as_mut().unwrap().write_all(b"{\"command\": \"open_input\", \"name\": \"/odom\"}\n").await.unwrap();
-    wait_until("the input is stored", async || cluster.get_path("cart/inputs.json").exists().then_some(())).await;
+    wait_until("the input is stored", async || cluster.get_path("cart/sources.json").exists().then_some(())).await;
     agent
 }
 
@@ -619,7 +590,7 @@ async fn simulate_reboot_with_input(cluster: &TestCluster) {
 }
 
 fn change_clock_of_inputs(cluster: &TestCluster) {
-    let path = cluster.get_path("cart/inputs.json");
+    let path = cluster.get_path("cart/sources.json");
     let mut contents: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     contents["clock_id"] = json!("earlier boot");
     std::fs::write(path, contents.to_string()).unwrap();
@@ -632,13 +603,11 @@ async fn run_agent_with_input(cluster: &TestCluster) {
     stop_socket_agent(agent).await;
 }
 
-/// Runs the agent without its input and then with it, and returns the reasons for a time of the first run.
-async fn list_reasons_of_run_without_input(cluster: &TestCluster) -> BTreeSet<String> {
-    let agent = start_socket_agent(cluster).await;
-    let time = get_covered_time(cluster).await;
-    stop_socket_agent(agent).await;
-    run_agent_with_input(cluster).await;
-    list_reasons_at(cluster, time, "").await
+/// Asserts that the robot is incomplete because of the input `name` alone.
+async fn assert_input_is_missing(cluster: &TestCluster, name: &str) {
+    wait_for_reasons(cluster, &["overflow"]).await;
+    assert_eq!(list_reasons_at(cluster, Timestamp::now(), "").await, ["overflow".into()].into());
+    assert_eq!(cluster.run("agent status --socket agent.sock").await.parse_json()["lost_sources"], json!([name]));
 }
 
 async fn get_covered_time(cluster: &TestCluster) -> Timestamp {
@@ -658,8 +627,10 @@ async fn reopens_an_idle_input_when_the_agent_restarts() {
         let (stream, _) = tokio::time::timeout(TIMEOUT, listener.accept()).await.unwrap().unwrap();
         let mut stream = stream.into_std().unwrap();
         stream.set_nonblocking(false).unwrap();
-        let line = BufReader::new(&stream).lines().next().unwrap().unwrap();
-        assert_eq!(serde_json::from_str::<Value>(&line).unwrap(), json!({"command": "open_input", "name": "/odom"}));
+        let mut requests =
+            BufReader::new(&stream).lines().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+        assert_eq!(requests.next().unwrap()["command"], "register_source");
+        assert_eq!(requests.next().unwrap(), json!({"command": "open_input", "name": "/odom"}));
         stream.write_all(b"{\"error\": \"any response\"}\n").unwrap();
     }
 }

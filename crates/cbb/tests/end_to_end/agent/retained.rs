@@ -42,13 +42,15 @@ async fn list_drive_entries(cluster: &TestCluster, start: Timestamp) -> Vec<Stri
 }
 
 #[tokio::test]
-async fn replaces_a_schema_that_a_full_client_buffer_refused() {
+async fn delivers_a_schema_behind_a_full_client_buffer() {
     let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
     let (agent, recorder) = (start_socket_agent(&cluster).await, connect_recorder(&cluster));
     pause_agent(&agent).await;
     recorder.record_schema("/drive", &create_schema("v1")).unwrap();
     fill_buffer(&recorder);
-    assert!(recorder.record_schema("/drive", &create_schema("v2")).unwrap_err().is_overflow());
+    for version in ["outdated", "v2"] {
+        recorder.record_schema("/drive", &create_schema(version)).unwrap();
+    }
     send_signal(&agent, Signal::CONT);
     assert!(recorder.close(TIMEOUT).unwrap());
     record_message(&recorder);
@@ -57,11 +59,11 @@ async fn replaces_a_schema_that_a_full_client_buffer_refused() {
     recorder.report_dropped_events(1, Duration::ZERO).unwrap();
     assert!(recorder.close(TIMEOUT).unwrap());
     stop_socket_agent(agent).await;
-    assert_eq!(list_drive_entries(&cluster, start).await, ["v1", "", "message", "v3"]);
+    assert_eq!(list_drive_entries(&cluster, start).await, ["v1", "v2", "message", "v3"]);
 }
 
 #[tokio::test]
-async fn replaces_a_schema_that_a_closed_client_had_buffered() {
+async fn delivers_a_schema_that_a_closed_client_had_buffered() {
     let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
     let (agent, recorder) = (start_socket_agent(&cluster).await, connect_recorder(&cluster));
     recorder.record_schema("/drive", &create_schema("v1")).unwrap();
@@ -72,12 +74,11 @@ async fn replaces_a_schema_that_a_closed_client_had_buffered() {
     drop(recorder);
     send_signal(&agent, Signal::CONT);
     stop_socket_agent(agent).await;
-    assert_eq!(list_drive_entries(&cluster, start).await, ["v1", ""]);
+    assert_eq!(list_drive_entries(&cluster, start).await, ["v1", "v2"]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the old schema stays in force")]
-async fn known_issue_killed_client_leaves_the_old_schema_in_force() {
+async fn killed_client_leaves_no_old_schema_in_force() {
     // The client is a second process of this test, which has this variable.
     const SOCKET_VARIABLE: &str = "CBB_TEST_CLIENT_SOCKET";
     if let Some(path) = std::env::var_os(SOCKET_VARIABLE) {
@@ -88,12 +89,13 @@ async fn known_issue_killed_client_leaves_the_old_schema_in_force() {
         return;
     }
     let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
-    let (agent, recorder) = (start_socket_agent(&cluster).await, connect_recorder(&cluster));
-    recorder.record_schema("/drive", &create_schema("v1")).unwrap();
-    assert!(recorder.close(TIMEOUT).unwrap());
+    let (agent, old_client) = (start_socket_agent(&cluster).await, connect_recorder(&cluster));
+    old_client.record_schema("/drive", &create_schema("v1")).unwrap();
+    assert!(old_client.close(TIMEOUT).unwrap());
+    let recorder = connect_recorder(&cluster);
     pause_agent(&agent).await;
     let mut client = tokio::process::Command::new(std::env::current_exe().unwrap());
-    client.args(["--exact", "agent::retained::known_issue_killed_client_leaves_the_old_schema_in_force"]);
+    client.args(["--exact", "agent::retained::killed_client_leaves_no_old_schema_in_force"]);
     let output = client.env(SOCKET_VARIABLE, cluster.get_path("agent.sock")).output().await.unwrap();
     assert_eq!(output.status.signal(), Some(Signal::KILL.as_raw()), "{output:?}");
     send_signal(&agent, Signal::CONT);
@@ -124,7 +126,7 @@ async fn resends_a_schema_that_was_unanswered_when_the_connection_ended() {
     let agent = start_socket_agent(&cluster).await;
     assert!(recorder.close(TIMEOUT).unwrap());
     stop_socket_agent(agent).await;
-    assert_eq!(list_drive_entries(&cluster, start).await, ["v1", "v2", "message"]);
+    assert_eq!(list_drive_entries(&cluster, start).await, ["v2", "message"]);
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! An event that waited, so that its entry is after the window of its true time.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use cbb_client::{Arrival, Event, InputQueue, MAX_EVENT_DELAY, OfflineRobot, Omissions};
@@ -8,16 +9,17 @@ use cbb_platform::Platform;
 
 use super::*;
 
-/// Keeps heartbeats and anchors from advancing the chain, so that no load changes an entry's time.
-struct BusyInput;
+/// Keeps watermarks and anchors from advancing the chain, so that no load changes an entry's time.
+#[derive(Default)]
+struct BusyInput(AtomicU64);
 
 impl InputQueue for BusyInput {
     fn is_empty(&self) -> bool {
         false
     }
 
-    fn find_oldest_unread_time(&self) -> Option<u64> {
-        None
+    fn get_executed_time(&self) -> u64 {
+        self.0.load(Ordering::SeqCst)
     }
 }
 
@@ -25,7 +27,8 @@ impl InputQueue for BusyInput {
 async fn delayed_event_is_in_the_window_of_its_true_time_on_every_route() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "tug"]).await;
     let robot = OfflineRobot::open(Platform::system(), &cluster.get_path("cart")).unwrap();
-    let robot = robot.with_input_queue(Arc::new(BusyInput)).start(Arc::new(()));
+    let input = Arc::new(BusyInput::default());
+    let robot = robot.with_input_queue(input.clone()).start(Arc::new(()));
     robot.wait_for_anchor().await;
     let (start, event_time, end) = (Timestamp::now(), robot.get_monotonic_time(), Timestamp::now());
     tokio::time::sleep(MAX_EVENT_DELAY).await;
@@ -36,6 +39,7 @@ async fn delayed_event_is_in_the_window_of_its_true_time_on_every_route() {
         robot.record_received(&event, Arrival { earliest: time, latest: time }, &mut Omissions::default()).unwrap();
         robot.wait_until_saved().await;
     }
+    input.0.store(u64::MAX, Ordering::SeqCst);
     assert!(robot.shutdown(Duration::from_secs(120)).await.unwrap());
     close_window(&cluster, start, &["cart"]).await;
 

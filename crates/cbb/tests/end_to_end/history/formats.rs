@@ -77,7 +77,7 @@ async fn write_fixture() {
     let input = "{\"command\": \"open_input\", \"name\": \"/odom\"}\n{\"command\": \"close_input\"}\n";
     run_agent(&cluster, "relay", "", input).await.assert_success();
     let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
-    for path in ["relay/inputs.json", "relay/clock.toml"].map(|name| cluster.get_path(name)) {
+    for path in ["relay/sources.json", "relay/clock.toml"].map(|name| cluster.get_path(name)) {
         std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(boot_id.trim(), "earlier")).unwrap();
     }
     run_agent(&cluster, "relay", "", input).await.assert_success();

@@ -145,7 +145,7 @@ async fn run_relay(cluster: &TestCluster) {
 /// Makes the next run of `cart` take this machine for another one, whose uptime includes the whole test.
 fn replace_stored_clock_id(cluster: &TestCluster) {
     let clock_id = cbb_platform::Clock::read_monotonic_clock_id(&cbb_platform::SystemClock).unwrap();
-    for path in ["cart/inputs.json", "cart/clock.toml"].map(|name| cluster.get_path(name)) {
+    for path in ["cart/sources.json", "cart/clock.toml"].map(|name| cluster.get_path(name)) {
         let text = std::fs::read_to_string(&path).unwrap();
         assert!(text.contains(&clock_id), "{text}");
         std::fs::write(path, text.replace(&clock_id, "another machine")).unwrap();

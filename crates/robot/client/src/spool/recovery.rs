@@ -30,8 +30,8 @@ pub(crate) struct ChainState {
     pub is_zone_unconfirmed: bool,
     /// Whether the last entry is a `cbb.shutdown`.
     pub is_shut_down: bool,
-    /// The boot and the sequence number of the last entry.
-    pub last_position: (u32, u64),
+    /// The monotonic time of the last watermark, if the last sealed segment has one.
+    pub last_watermark: Option<u64>,
 }
 
 pub(crate) struct ScannedFile {
@@ -209,7 +209,7 @@ impl SpoolContents {
             has_unwritten_boot: self.unwritten_markers.contains(&last_boot),
             is_zone_observed: last_entry.header.flags.observed && !last_entry.subjects.is_empty(),
             is_shut_down: last_entry.event_type == SystemEvent::Shutdown.get_type(),
-            last_position: (last_entry.header.boot, last_entry.header.sequence),
+            last_watermark: find_last_watermark(&decoded, last_entry.header.boot),
             last_seal: seal.body.clone(),
             last_header: *decoded.get_header(decoded.get_entry_count() - 1),
             key_id,
@@ -274,6 +274,16 @@ impl SpoolContents {
         directory.sync()?;
         self.obsolete_files.iter().try_for_each(|name| directory.remove_file(name))
     }
+}
+
+/// Returns the monotonic time that the last watermark of `boot` in `segment` states.
+fn find_last_watermark(segment: &DecodedSegment, boot: u32) -> Option<u64> {
+    segment.get_system_events().iter().rev().find_map(|(index, event)| {
+        let (SystemEvent::Watermark(watermark), header) = (event, segment.get_header(*index)) else {
+            return None;
+        };
+        (header.boot == boot).then(|| header.monotonic_time - watermark.get_lag_ns(header.monotonic_time))
+    })
 }
 
 /// Returns the longer of the tail's copies that `is_current` accepts.

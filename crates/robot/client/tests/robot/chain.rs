@@ -38,8 +38,8 @@ async fn bounds_true_time_whatever_the_wall_clock_shows() {
     for seal in store.segments[5..].iter().flat_map(|(_, segment)| &segment.seals) {
         assert!(seal.body.time_estimate.unwrap().contains(get_true_time(seal.body.monotonic_time)));
     }
-    let last_types: Vec<_> = entries[entries.len() - 2..].iter().map(|entry| entry.event_type.as_str()).collect();
-    assert_eq!(last_types, ["cbb.anchor", "cbb.shutdown"]);
+    let last_types: Vec<_> = entries[entries.len() - 3..].iter().map(|entry| entry.event_type.as_str()).collect();
+    assert_eq!(last_types, ["cbb.anchor", "cbb.watermark", "cbb.shutdown"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -83,7 +83,8 @@ async fn idle_robots_share_heartbeat_phases_and_keep_the_interval() {
     sleep(60 * SECOND).await;
     let (store, mut phases_ms) = (cluster.lock_store(), Vec::new());
     for (chain, _) in &robots {
-        let heartbeats = store.verify_chain(*chain).into_iter().filter(|entry| entry.event_type == "cbb.heartbeat");
+        let heartbeats =
+            store.verify_chain(*chain).into_iter().filter(|entry| entry.event_type.starts_with("cbb.watermark"));
         let times_ms: Vec<_> = heartbeats.map(|entry| entry.header.monotonic_time / 1_000_000).collect();
         assert!(times_ms.len() <= 61 && times_ms.windows(2).all(|pair| pair[1] - pair[0] <= 1000), "{times_ms:?}");
         phases_ms.extend(times_ms[5..].iter().map(|time_ms| time_ms % 200));
@@ -149,13 +150,14 @@ async fn dates_an_event_back_or_declares_its_span() {
     record(18, [0, 0]);
     let expected = [
         ("pose", 15),
+        ("cbb.loss:16", 0),
         ("cbb.overflow", 0),
         ("pose", 0),
         ("pose", 0),
         ("cbb.loss:64", 0),
         ("cbb.overflow", 0),
         ("pose", 0),
-        ("cbb.shutdown", 0),
+        ("cbb.watermark", 0),
     ];
     let (expected, loss_start) = (expected.map(|(name, age)| (name, get_time(age))), get_time(18));
     robot.shutdown(SECOND).await.unwrap();
@@ -163,7 +165,7 @@ async fn dates_an_event_back_or_declares_its_span() {
     let entries = &cluster.lock_store().verify_chain(machine.chain)[first_sequence..][..expected.len()];
     assert_eq!(Vec::from_iter(entries.iter().map(|it| (it.event_type.as_str(), it.header.monotonic_time))), expected);
     assert!(
-        matches!(entries[4].system_event, Some(SystemEvent::Loss { first_monotonic_time, .. }) if first_monotonic_time == loss_start)
+        matches!(entries[5].system_event, Some(SystemEvent::Loss { first_monotonic_time, .. }) if first_monotonic_time == loss_start)
     );
 }
 
@@ -173,7 +175,7 @@ async fn states_the_delay_of_an_event_that_cannot_be_dated_back() {
     let machine = TestRobot::enroll(&cluster, 1);
     let (robot, mut expected_delays) = (machine.start(), Vec::new());
     // Each case has bounds on the event's age, and the expected delay, in milliseconds.
-    for (ages_ms, delay_ms) in [([0, 0], 0), ([100, 5], 0), ([41, 41], 42), ([140, 40], 140), ([300, 0], 300)] {
+    for (ages_ms, delay_ms) in [([0, 0], 0), ([100, 5], 100), ([41, 41], 42), ([140, 40], 140), ([300, 0], 300)] {
         sleep(SECOND).await;
         robot.record(&create_event(b"")).unwrap();
         let [earliest, latest] = ages_ms.map(|age_ms| robot.get_monotonic_time() - age_ms * 1_000_000);
@@ -189,8 +191,7 @@ async fn states_the_delay_of_an_event_that_cannot_be_dated_back() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the wait is not stated")]
-async fn known_issue_wait_within_one_sample_interval_is_stated() {
+async fn states_a_wait_within_one_sample_interval() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
     let robot = machine.start();
@@ -215,7 +216,9 @@ async fn list_recorded_entries(record: impl AsyncFnOnce(&Robot)) -> Vec<String> 
     robot.shutdown(SECOND).await.unwrap();
     machine.drain().await;
     let entries = cluster.lock_store().verify_chain(machine.chain);
-    let entries = entries[start..end].iter().filter(|it| !it.event_type.starts_with("cbb.loss:"));
+    let entries = entries[start..end]
+        .iter()
+        .filter(|it| !["cbb.loss:", "cbb.watermark"].iter().any(|prefix| it.event_type.starts_with(prefix)));
     entries.map(|it| format!("{} {}", it.event_type, it.zone).trim_end().into()).collect()
 }
 
@@ -296,7 +299,10 @@ async fn keeps_no_zone_that_a_dropped_event_can_have_replaced() {
         robot.record(&seen).unwrap();
         robot.record(&Event { zone: Some("dock"), ..create_event(b"") }).unwrap();
     });
-    assert_eq!(entries.await, ["seen yard", "cbb.overflow", "pose aisle", "cbb.heartbeat", "seen", "pose dock"]);
+    assert_eq!(
+        entries.await,
+        ["seen yard", "cbb.overflow", "cbb.overflow", "pose aisle", "cbb.heartbeat", "seen", "pose dock"]
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -348,8 +354,8 @@ impl InputQueue for UnreadInput {
         false
     }
 
-    fn find_oldest_unread_time(&self) -> Option<u64> {
-        Some(self.0)
+    fn get_executed_time(&self) -> u64 {
+        self.0
     }
 }
 
@@ -365,7 +371,7 @@ async fn covers_no_span_whose_input_is_unread() {
     sleep(10 * SECOND).await;
     let entries = cluster.lock_store().verify_chain(machine.chain);
     let types: Vec<_> = entries[boot_sequence..].iter().map(|entry| entry.event_type.as_str()).collect();
-    assert_eq!(types, ["cbb.boot", "cbb.anchor", "pose", "cbb.loss:16", "cbb.overflow"]);
+    assert_eq!(types, ["cbb.sources", "cbb.anchor", "pose"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,10 @@
-//! The zone and pending losses across a restart of the process within one boot of the operating system.
+//! The zone and losses across a restart of the process within one boot of the operating system.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_client::{CLOCK_START_TIME, Event, Robot};
 use cbb_format::system::SystemEvent;
-use cbb_platform::{Clock, FileSystem};
+use cbb_platform::Clock;
 use tokio::time::sleep;
 
 use crate::fake_cluster::FakeCluster;
@@ -28,25 +27,6 @@ async fn start_in_aisle() -> (TestRobot, Robot) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn keeps_the_zone_of_an_event_that_a_crash_lost() {
-    for lost_zone in [None, Some("dock"), Some(""), Some(&"\u{1}".repeat(255))] {
-        let (machine, robot) = start_in_aisle().await;
-        let durable_sequence = robot.get_status().last_sequence;
-        lost_zone.inspect(|zone| record_zone(&robot, zone, Duration::ZERO));
-        robot.store_pending_state().await;
-        robot.abort();
-
-        let robot = machine.start_paused();
-        let status = robot.get_status();
-        assert_eq!((status.last_sequence, &*status.zone), (durable_sequence + 1, lost_zone.unwrap_or("aisle")));
-        record_zone(&robot, "yard", Duration::ZERO);
-        robot.flush().await.unwrap();
-        robot.abort();
-        assert_eq!(machine.open().get_head().zone, "yard");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn keeps_no_zone_of_an_event_from_before_a_fast_restart() {
     for (age, expected_zone) in [(2 * INTERVAL, ""), (INTERVAL / 2, "dock")] {
         let (machine, robot) = start_in_aisle().await;
@@ -55,22 +35,6 @@ async fn keeps_no_zone_of_an_event_from_before_a_fast_restart() {
         let robot = machine.start_paused();
         record_zone(&robot, "dock", age);
         assert_eq!(robot.get_status().zone, expected_zone);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn pending_loss_starts_at_the_newest_retained_event() {
-    let (machine, robot) = start_in_aisle().await;
-    for _ in 0..3 {
-        machine.clock.lag_ns.fetch_add(1_000_000, Ordering::Relaxed);
-        robot.record(&Event { retained: true, ..create_event(b"") }).unwrap();
-        machine.clock.lag_ns.fetch_sub(1_000_000, Ordering::Relaxed);
-        robot.record(&Event { retained: true, ..create_event(b"") }).unwrap();
-        let expected = format!("start_time = {}\n", machine.clock.get_monotonic_time());
-        robot.store_pending_state().await;
-        let bytes = machine.disk.read_file(&get_robot_directory().join("loss.toml")).unwrap();
-        assert!(str::from_utf8(&bytes).unwrap().contains(&expected), "{expected}");
-        sleep(INTERVAL).await;
     }
 }
 
@@ -103,47 +67,8 @@ async fn marks_each_segment_from_a_power_cut_until_an_event_names_the_zone() {
     machine.drain().await;
     let entries = cluster.lock_store().verify_chain(machine.chain);
     let types = Vec::from_iter(entries.iter().map(|it| it.event_type.trim_start_matches("cbb."))).join(" ");
-    let types = types.replace("unconfirmed_zone", "marker");
+    let types = types.replace("unconfirmed_zone", "marker").replace(" sources", "").replace(" watermark", "");
     assert_eq!(Vec::from_iter(types.split(" boot ").skip(1).take(runs.len())), runs.map(|(.., expected)| expected));
-}
-
-#[tokio::test(start_paused = true)]
-async fn late_event_needs_a_flush_only_outside_a_durable_declaration() {
-    let (_machine, robot) = start_in_aisle().await;
-    sleep(100 * INTERVAL).await;
-    for (age, expected_count) in [(INTERVAL, 0), (10 * INTERVAL, 1), (10 * INTERVAL, 1), (50 * INTERVAL, 2)] {
-        robot.record(&create_event(b"")).unwrap();
-        robot.record(&Event { age, ..create_event(b"") }).unwrap();
-        assert_eq!(robot.get_backdated_loss_count(), expected_count, "age={age:?}");
-        robot.flush().await.unwrap();
-        sleep(INTERVAL).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn report_of_a_loss_before_the_start_of_the_clock_always_needs_a_flush() {
-    let (_machine, robot) = start_in_aisle().await;
-    let uptime = Duration::from_nanos(robot.get_monotonic_time());
-    for (age, expected_count) in [(2 * uptime, 1), (3 * uptime, 2), (uptime / 2, 2)] {
-        robot.report_dropped_events(1, age);
-        assert_eq!(robot.get_backdated_loss_count(), expected_count, "age={age:?}");
-        robot.flush().await.unwrap();
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "no overflow")]
-async fn known_issue_power_cut_loses_a_declaration_that_was_not_flushed() {
-    let cluster = FakeCluster::start().await;
-    let mut machine = TestRobot::enroll(&cluster, 1);
-    let robot = machine.start();
-    sleep(50 * INTERVAL).await;
-    robot.report_dropped_events(1, 40 * INTERVAL);
-    robot.abort();
-    machine.cut_power(0);
-    machine.drain().await;
-    let entries = cluster.lock_store().verify_chain(machine.chain);
-    assert!(entries.iter().any(|entry| entry.event_type == "cbb.overflow"), "no overflow");
 }
 
 #[tokio::test(start_paused = true)]

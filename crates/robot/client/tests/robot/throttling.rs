@@ -42,7 +42,7 @@ async fn merges_live_segments_but_sends_an_urgent_event_at_once() {
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
     assert!(*list_latencies(&cluster, &receipts).last().unwrap() < Duration::from_millis(110));
     let entries = cluster.lock_store().verify_chain(machine.chain);
-    assert!(entries.iter().all(|entry| entry.lane == Lane::Live || entry.system_event.is_some()));
+    assert!(entries.iter().all(|entry| entry.lane == Lane::Live || entry.event_type.starts_with("cbb.")));
 }
 
 #[tokio::test(start_paused = true)]

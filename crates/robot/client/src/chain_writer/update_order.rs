@@ -2,7 +2,7 @@
 
 use cbb_format::Name;
 
-/// Producers round ages, and state none below 10 ms. So times that are closer than this show no order.
+/// Libraries of earlier releases round ages, and state none below 10 ms. So times that are closer than this show no order.
 const ORDER_MARGIN_NS: u64 = 20_000_000;
 
 /// When an event happened, on the monotonic clock.

@@ -1,0 +1,166 @@
+//! The sources of one connection: its own, and the inputs that it has opened. All times are monotonic.
+
+use std::collections::BTreeMap;
+
+use cbb_client::{MAX_EVENT_DELAY, Registration, Robot, Source, SourceError, SourceRole};
+use cbb_format::{SourceDescription, SourceGuarantee, SourceTimeBasis};
+
+/// The default of a registration's `timeout_ms`.
+pub(crate) const DEFAULT_TIMEOUT_MS: u64 = 2000;
+/// The default of a registration's `max_age_ms`.
+pub(crate) const DEFAULT_MAX_AGE_MS: u64 = MAX_EVENT_DELAY.as_millis() as u64;
+const DEFAULT_MAX_AGE_NS: u64 = MAX_EVENT_DELAY.as_nanos() as u64;
+/// The shortest interval at which requests advance the inputs that have a timeout.
+const INPUT_ADVANCE_INTERVAL_NS: u64 = 20_000_000;
+
+/// Returns the description of a source with the default limits. `name` is cut to its limit.
+pub(crate) fn describe_source(name: &str, kind: &str, time_basis: SourceTimeBasis) -> SourceDescription {
+    let name = if name.is_empty() { kind } else { name };
+    SourceDescription {
+        name: name[..name.floor_char_boundary(SourceDescription::MAX_NAME_BYTES)].into(),
+        kind: kind.into(),
+        max_age_ms: DEFAULT_MAX_AGE_MS,
+        timeout_ms: DEFAULT_TIMEOUT_MS,
+        time_basis,
+        guarantee: if time_basis == SourceTimeBasis::Receipt {
+            SourceGuarantee::Delivered
+        } else {
+            SourceGuarantee::Complete
+        },
+        ..SourceDescription::default()
+    }
+}
+
+pub(crate) struct ConnectionSources {
+    robot: Robot,
+    /// `None` until the connection registers or sends an event.
+    own: Option<Source>,
+    /// `None` for a stream, whose watermark is the last time at which the agent saw it empty.
+    registration: Option<Registration>,
+    /// Whether the start of a line holds back the watermark of a stream.
+    has_partial_line: bool,
+    inputs: BTreeMap<String, Source>,
+    /// With a timeout, only requests advance the inputs.
+    input_timeout_ms: Option<u64>,
+    input_advance_time: u64,
+}
+
+impl ConnectionSources {
+    pub fn new(robot: Robot) -> Self {
+        let inputs = BTreeMap::new();
+        Self {
+            robot,
+            own: None,
+            registration: None,
+            has_partial_line: false,
+            inputs,
+            input_timeout_ms: None,
+            input_advance_time: 0,
+        }
+    }
+
+    pub fn is_registered(&self) -> bool {
+        self.registration.is_some()
+    }
+
+    /// Replaces the connection's own source. Returns whether a source of that name was missing.
+    pub fn register_source(&mut self, registration: Registration, time: u64) -> Result<bool, SourceError> {
+        let source = self.robot.register_source(registration.clone(), time)?;
+        let is_reopened = source.is_reopened();
+        self.close_source();
+        (self.own, self.registration) = (Some(source), Some(registration));
+        Ok(is_reopened)
+    }
+
+    /// Returns the connection's own source. Without one, it registers the stream under `name` from `time` on.
+    pub fn get_or_register_stream(&mut self, name: &str, time: u64) -> &Source {
+        self.own.get_or_insert_with(|| {
+            // A relay cannot guarantee that no later message reveals a loss.
+            let time_basis = if self.inputs.is_empty() { SourceTimeBasis::Write } else { SourceTimeBasis::Receipt };
+            let description = describe_source(name, "stream", time_basis);
+            let registration = Registration { description, role: SourceRole::Producer, session: None };
+            let source = self.robot.register_source(registration, time).expect("the description is valid");
+            source.follow_input();
+            source
+        })
+    }
+
+    /// Holds the watermark of a stream before the line that began at `line_time`, or releases it.
+    pub fn set_partial_line(&mut self, name: &str, line_time: Option<u64>) {
+        let had_partial_line = std::mem::replace(&mut self.has_partial_line, line_time.is_some());
+        match (line_time, &self.own) {
+            _ if self.is_registered() => {}
+            (Some(time), _) => {
+                self.get_or_register_stream(name, time).advance_watermark(time.saturating_sub(DEFAULT_MAX_AGE_NS))
+            }
+            (None, Some(source)) if had_partial_line => source.follow_input(),
+            (None, _) => {}
+        }
+    }
+
+    /// Applies the watermark that a registered connection has stated.
+    pub fn advance_watermark(&self, time: u64) {
+        let inputs = self.inputs.values().filter(|_| self.input_timeout_ms.is_none());
+        self.own.iter().chain(inputs).for_each(|source| source.advance_watermark(time));
+    }
+
+    /// Notes a request of the relay itself, which its library does not send while the relay hangs.
+    pub fn add_request(&mut self, time: u64) {
+        if self.input_timeout_ms.is_some() && time >= self.input_advance_time + INPUT_ADVANCE_INTERVAL_NS {
+            self.input_advance_time = time;
+            self.inputs.values().for_each(|input| input.advance_watermark(time.saturating_sub(DEFAULT_MAX_AGE_NS)));
+        }
+    }
+
+    /// Returns whether the input `name` had ended before.
+    pub fn open_input(&mut self, name: &str, time: u64) -> Result<bool, SourceError> {
+        let description = describe_source(name, "input", SourceTimeBasis::Receipt);
+        if self.inputs.contains_key(&description.name) {
+            return Ok(false);
+        }
+        let (name, session) = (description.name.clone(), self.registration.as_ref().and_then(|it| it.session.clone()));
+        let input = self.robot.register_source(Registration { description, role: SourceRole::Input, session }, time)?;
+        match self.input_timeout_ms {
+            Some(timeout_ms) => input.set_timeout(timeout_ms),
+            None if !self.is_registered() => input.follow_input(),
+            None => {}
+        }
+        Ok(self.inputs.entry(name).or_insert(input).is_reopened())
+    }
+
+    pub fn set_input_timeout(&mut self, timeout_ms: u64, time: u64) {
+        (self.input_timeout_ms, self.input_advance_time) = (Some(timeout_ms), 0);
+        self.inputs.values().for_each(|input| input.set_timeout(timeout_ms));
+        self.add_request(time);
+    }
+
+    pub fn close_inputs(&mut self) {
+        std::mem::take(&mut self.inputs).into_values().for_each(Source::close);
+        self.input_timeout_ms = None;
+    }
+
+    pub fn close_source(&mut self) {
+        self.registration = None;
+        self.own.take().into_iter().for_each(Source::close);
+    }
+
+    /// Ends the sources of a connection that its client has closed. A relay that has not closed itself has failed,
+    /// and so has a registered producer that `has_backlog`.
+    pub fn handle_end_of_stream(&mut self, has_backlog: bool) {
+        let is_failure = |registration: &Registration| has_backlog || registration.role != SourceRole::Producer;
+        if !self.registration.as_ref().is_some_and(is_failure) {
+            self.close_source();
+        }
+        (self.own, self.inputs) = (None, BTreeMap::new());
+    }
+
+    /// Leaves the sources to the next run. The agent has executed all that the client wrote before `executed_time`.
+    pub fn suspend_sources(&mut self, name: &str, executed_time: u64) {
+        // A client that has sent no event yet can also buffer one from now on.
+        self.get_or_register_stream(name, executed_time);
+        if !self.is_registered() {
+            self.advance_watermark(executed_time);
+        }
+        self.own.take().into_iter().chain(std::mem::take(&mut self.inputs).into_values()).for_each(Source::suspend);
+    }
+}

@@ -1,0 +1,253 @@
+//! Records an event: its time, its zone, its schema, and the declarations that it needs.
+
+use cbb_format::limits::MAX_NAME_BYTES;
+use cbb_format::system::{self, SystemEvent};
+use cbb_format::{ChannelSchema, EntryDelay, Name, Token};
+
+use super::ChainWriter;
+use super::losses::Loss;
+use super::schemas::Schema;
+use super::update_order::Update;
+use crate::source_table::SourceId;
+use crate::{Event, EventTime, MAX_EVENT_DELAY, Omissions, Receipt, RecordError};
+
+/// Whether an event of the monotonic time `event_time` is misdated by an entry of `entry_time`.
+fn is_late(event_time: i64, entry_time: u64) -> bool {
+    entry_time.cast_signed().saturating_sub(event_time) > MAX_EVENT_DELAY.as_nanos() as i64
+}
+
+/// Returns the type that `event` describes, if it is a valid schema entry.
+fn find_described_type<'a>(event: &Event<'a>) -> Option<&'a str> {
+    let is_valid = event.retained && event.event_type.len() <= MAX_NAME_BYTES;
+    event.event_type.strip_prefix(ChannelSchema::TYPE_PREFIX).filter(|_| is_valid)
+}
+
+impl ChainWriter {
+    /// Returns the earliest monotonic time of `event`, which is negative before the clock's start, and its bounds.
+    fn compute_event_times<'a>(&self, event: &Event<'a>, time: EventTime, now: u64) -> (i64, Update<'a>) {
+        let age_ns = event.age.as_nanos().try_into().unwrap_or(i64::MAX);
+        let subtract_age = |time: i64| time.min(now.cast_signed()).saturating_sub(age_ns);
+        let [earliest, latest, earliest_in_boot] = match time {
+            EventTime::Now => [now.cast_signed(); 3],
+            EventTime::Stamped { earliest, latest } => [earliest, latest.max(earliest), earliest],
+            EventTime::Received(arrival) => [
+                // Input can arrive between the last read of the previous run and its last entry.
+                arrival.earliest.max(self.previous_watermark.unwrap_or(u64::MAX).min(self.input_start_time)),
+                arrival.latest.max(self.input_start_time),
+                arrival.earliest.max(self.input_start_time),
+            ]
+            .map(u64::cast_signed),
+        }
+        .map(subtract_age);
+        let update = Update {
+            earliest: earliest.max(0).cast_unsigned(),
+            latest: latest.max(0).cast_unsigned(),
+            source: Some(event.source.unwrap_or_default()),
+            is_late: is_late(earliest, now),
+            precedes_boot: earliest_in_boot < self.input_start_time.cast_signed(),
+        };
+        (earliest, update)
+    }
+
+    /// Records the valid part of `event`, and counts it as refused if that is not all of it.
+    /// The spool's files take `spool_bytes`.
+    pub fn record_event(
+        &mut self,
+        event: &Event<'_>,
+        source_id: SourceId,
+        time: EventTime,
+        omissions: &mut Omissions,
+        spool_bytes: u64,
+    ) -> Result<Receipt, RecordError> {
+        let now = self.clock.get_monotonic_time();
+        let (earliest, update) = self.compute_event_times(event, time, now);
+        // An older event can precede one that the last boot has lost. A stream keeps its order across that boot.
+        let is_in_stream_order = matches!(time, EventTime::Received(_)) && event.age.is_zero();
+        let can_confirm_zone = !update.precedes_boot && (is_in_stream_order || update.latest >= self.open_time);
+        self.sources.add_event(source_id, now);
+        let valid_event = event.omit_invalid_fields(omissions);
+        let event = &valid_event
+            .inspect_err(|_| self.refuse_event(event, Some(source_id), earliest, update, can_confirm_zone))?;
+        let declared_schema = find_described_type(event).map(|event_type| {
+            let schema = Schema { payload: event.payload.into(), source: event.source.unwrap_or_default().into() };
+            (event_type, self.schemas.declare_schema(source_id, event_type, schema))
+        });
+        let missing_schema = self.schemas.find_missing_schema(source_id, event.event_type);
+        let schema_bytes = missing_schema.as_ref().map_or(0, |schema| schema.payload.len() as u64);
+        self.check_space(event.estimate_stored_bytes() + schema_bytes, event.urgent, spool_bytes)
+            .inspect_err(|_| self.refuse_event(event, None, earliest, update, can_confirm_zone))?;
+
+        let own_zone = event.zone.filter(|_| event.get_vehicle().is_none() && can_confirm_zone);
+        self.append_recovery(own_zone);
+        if own_zone.is_some() {
+            self.confirm_zone();
+        }
+        let entry_time = update.latest.max(self.head.monotonic_time).max(self.losses.get_pending_end_time());
+        self.entry_time = Some(entry_time);
+        self.append_deferred_entries();
+        if let Some(schema) = missing_schema {
+            let (event_type, source) = (&ChannelSchema::get_entry_type(event.event_type), Some(&*schema.source));
+            self.append_event(&Event {
+                event_type,
+                payload: &schema.payload,
+                source,
+                retained: true,
+                ..Event::default()
+            });
+            self.schemas.set_current(event.event_type, schema);
+        }
+        self.declare_late_event(event, source_id, earliest, entry_time);
+        self.event_delay = EntryDelay::from_nanoseconds(entry_time.cast_signed().abs_diff(earliest));
+        let token = self.append_located_event(event, update);
+        if let Some((event_type, schema)) = declared_schema {
+            self.schemas.set_current(event_type, schema);
+        }
+        if self.location.check_outdated_value(event, update) {
+            // No pose or retained value is trusted across an overflow entry.
+            let loss = self.create_loss(Some(source_id), 0, entry_time.cast_signed(), entry_time);
+            self.append_declaration(&loss, false);
+        }
+        self.entry_time = None;
+        if event.urgent {
+            self.has_urgent_event = true;
+            self.mark_unconfirmed_zone();
+            self.seal_head();
+        }
+        if !omissions.is_empty() {
+            // The entry's own interval contains the event's time, unless the event is late.
+            self.add_loss(Some(source_id), 1, if update.is_late { earliest } else { update.latest.cast_signed() });
+        }
+        Ok(Receipt { sequence: token.sequence, token, is_partial: !omissions.is_empty() })
+    }
+
+    /// Declares the span of an event that precedes its entry by more than `delay` can state, or the signed watermark.
+    fn declare_late_event(&mut self, event: &Event<'_>, source_id: SourceId, earliest: i64, entry_time: u64) {
+        let is_late = is_late(earliest, entry_time);
+        if !is_late && earliest >= self.signed_watermark.cast_signed() {
+            return;
+        }
+        let mut loss = self.create_loss(Some(source_id), 0, earliest, entry_time);
+        if loss.source.is_empty() {
+            let name = event.source.filter(|name| !name.is_empty()).unwrap_or("embedded");
+            loss.source = name[..name.floor_char_boundary(cbb_format::SourceDescription::MAX_NAME_BYTES)].into();
+        }
+        let mut is_declared = self.losses.is_declared(earliest, entry_time);
+        // A declaration can end its segment, and the next segment then needs its own.
+        while !is_declared || (is_late && !self.losses.can_date_late_event(earliest)) {
+            self.append_declaration(&loss, is_late);
+            (is_declared, loss.contradicted_watermark) = (true, None);
+        }
+    }
+
+    /// Appends `event`. The zone of an observed vehicle stays in force for that vehicle only, and an
+    /// outdated zone for no later entry.
+    fn append_located_event(&mut self, event: &Event<'_>, update: Update<'_>) -> Token {
+        let vehicle_zone =
+            event.get_vehicle().and_then(|vehicle| self.location.update_vehicle_zone(vehicle, event.zone, update));
+        let Some(vehicle_zone) = vehicle_zone else {
+            let other_zone = event.zone.and_then(|zone| self.location.update_own_zone(&self.head.zone, zone, update));
+            let token = self.append_event(event);
+            if other_zone.is_some() {
+                self.location.pending_zone = other_zone;
+                self.append_system_event(&SystemEvent::Heartbeat);
+            }
+            return token;
+        };
+        let own_zone = self.location.pending_zone.take().unwrap_or_else(|| self.head.zone.clone());
+        // A marker after the vehicle's entry would state its zone as the robot's.
+        self.mark_unconfirmed_zone();
+        let is_zone_unconfirmed = std::mem::take(&mut self.location.is_zone_unconfirmed);
+        let token = self.append_event(&Event { zone: event.zone.or(Some(&vehicle_zone)), ..*event });
+        if event.zone.is_some_and(|zone| vehicle_zone != zone) {
+            self.append_event(&Event {
+                event_type: SystemEvent::Heartbeat.get_type(),
+                zone: Some(&vehicle_zone),
+                subjects: &event.subjects[..1],
+                observed: true,
+                ..Event::default()
+            });
+        }
+        let has_left_zone = !own_zone.is_empty() && own_zone != vehicle_zone;
+        self.location.is_zone_unconfirmed = is_zone_unconfirmed && !own_zone.is_empty();
+        self.location.pending_zone = Some(own_zone);
+        if has_left_zone {
+            // Seals state the zone of the last entry as the robot's.
+            self.append_system_event(&SystemEvent::Heartbeat);
+        }
+        token
+    }
+
+    /// Counts `event` as refused, because of `faulty_source` or else the robot. The robot is still in the event's zone.
+    fn refuse_event(
+        &mut self,
+        event: &Event<'_>,
+        faulty_source: Option<SourceId>,
+        earliest: i64,
+        update: Update<'_>,
+        can_confirm_zone: bool,
+    ) {
+        let zone = event.zone.map(|zone| if zone.len() <= MAX_NAME_BYTES { zone } else { "" });
+        if let Some(vehicle) = event.get_vehicle() {
+            self.location.update_vehicle_zone(vehicle, zone, update);
+        } else if let Some(zone) = zone {
+            if can_confirm_zone {
+                self.confirm_zone();
+            }
+            let other_zone = self.location.update_own_zone(&self.head.zone, zone, update);
+            self.location.pending_zone = other_zone.or_else(|| Some(Name::from(zone)));
+        }
+        self.add_loss(faulty_source, 1, earliest);
+    }
+
+    /// Returns a loss of `source_id`, or of the robot itself.
+    pub(super) fn create_loss(
+        &self,
+        source_id: Option<SourceId>,
+        event_count: u64,
+        start_time: i64,
+        end_time: u64,
+    ) -> Loss {
+        let guaranteed_time = source_id.map_or(0, |id| self.sources.get_guaranteed_time(id).unwrap_or(u64::MAX));
+        let contradicted_time = guaranteed_time.min(self.signed_watermark);
+        let is_contradiction = contradicted_time > 0
+            && start_time < contradicted_time.cast_signed()
+            && !self.losses.is_declared(start_time, contradicted_time);
+        Loss {
+            source: source_id.and_then(|id| self.sources.get_name(id)).unwrap_or_default().into(),
+            contradicted_watermark: is_contradiction.then_some(self.signed_watermark),
+            event_count,
+            start_time,
+            end_time,
+        }
+    }
+
+    /// Appends the pending `cbb.recovery`. The zone is then unconfirmed, unless the next entry names it as `named_zone`.
+    pub(super) fn append_recovery(&mut self, named_zone: Option<&str>) {
+        if std::mem::take(&mut self.is_recovery_pending) {
+            self.location.is_zone_unconfirmed = !self.head.zone.is_empty() && named_zone != Some(&self.head.zone);
+            self.append_marker(&Event { event_type: system::RECOVERY, ..Event::default() });
+            if self.location.is_zone_unconfirmed {
+                // The next boot reads this state from the end of the last sealed segment.
+                self.close_segment();
+            }
+        }
+    }
+
+    /// Appends a `cbb.unconfirmed_zone` if the open segment has entries that need one.
+    pub(super) fn mark_unconfirmed_zone(&mut self) {
+        if self.location.is_zone_unconfirmed
+            && self.builder.get_entry_count() > 0
+            && self.location.marker_sequence != Some(self.head.sequence)
+        {
+            self.location.marker_sequence = Some(self.next_sequence);
+            self.append_marker(&Event { event_type: system::UNCONFIRMED_ZONE, ..Event::default() });
+            let mut zones = self.location.pending_zone.iter().chain([&self.head.zone]);
+            self.location.is_zone_unconfirmed = zones.any(|zone| !zone.is_empty());
+        }
+    }
+
+    fn confirm_zone(&mut self) {
+        self.mark_unconfirmed_zone();
+        self.location.is_zone_unconfirmed = false;
+    }
+}

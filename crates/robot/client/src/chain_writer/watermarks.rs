@@ -1,0 +1,225 @@
+//! Appends what the sources state: their list, their losses, and the minimum of their watermarks.
+//!
+//! A watermark follows each declaration that it depends on. A crash that loses a declaration therefore also loses
+//! the entry that would cover its span.
+
+use std::time::Duration;
+
+use cbb_format::system::SystemEvent;
+use cbb_format::{LossOrigin, SourceList, Watermark};
+
+use super::ChainWriter;
+use super::losses::Loss;
+use super::schemas::SchemaTable;
+use crate::source_file::SourceState;
+use crate::source_table::{Restart, SourceId, SourceTable};
+use crate::{Event, InputState, MAX_EVENT_DELAY};
+
+/// The shortest interval between two watermarks of an active robot. Each joins a seal that is due anyway.
+const WATERMARK_INTERVAL: Duration = Duration::from_millis(500);
+/// A loss from a lower monotonic time is one since the clock's start. Its age was computed from an earlier reading.
+const MAX_CLOCK_START_TIME: u64 = 1_000_000_000;
+/// The number of lost sources that the status names.
+const MAX_LISTED_SOURCE_COUNT: usize = 8;
+
+impl ChainWriter {
+    /// Continues `state`, and appends the source list, which promises that this boot has watermarks.
+    pub fn start_sources(&mut self, state: SourceState, has_same_clock: bool, required_names: Vec<String>) {
+        let restart = match (has_same_clock, self.follows_shutdown) {
+            (true, true) => Restart::Clean,
+            (true, false) => Restart::Unclean,
+            (false, _) => Restart::Reboot,
+        };
+        let start_time = self.head.monotonic_time;
+        self.sources = SourceTable::restore(state.table, restart, required_names, self.input_start_time, start_time);
+        self.schemas = SchemaTable::restore(state.schema_types, self.follows_shutdown);
+        self.signed_watermark = self.previous_watermark.unwrap_or(0);
+        (self.first_watermark_time, self.poll_time) = (start_time, start_time);
+        let list = self.sources.take_changed_list().unwrap_or_default();
+        self.append_source_list(list);
+        self.collect_source_losses();
+    }
+
+    fn append_source_list(&mut self, list: SourceList) {
+        let payload = &list.encode();
+        self.append_marker(&Event { event_type: SourceList::TYPE, payload, retained: true, ..Event::default() });
+        self.source_list = Some(list);
+    }
+
+    pub(super) fn append_changed_source_list(&mut self) {
+        if let Some(list) = self.sources.take_changed_list()
+            && self.source_list.as_ref().is_some_and(|current| *current != list)
+        {
+            self.append_source_list(list);
+        }
+    }
+
+    /// Calls `update` with the source table and the present monotonic time.
+    pub fn update_sources<T>(&mut self, update: impl FnOnce(&mut SourceTable, u64) -> T) -> T {
+        let result = update(&mut self.sources, self.clock.get_monotonic_time());
+        self.collect_source_losses();
+        result
+    }
+
+    fn collect_source_losses(&mut self) {
+        let now = self.clock.get_monotonic_time();
+        for loss in self.sources.take_losses() {
+            if let Some(latest_event_time) = loss.latest_event_time {
+                self.location.add_loss(loss.start_time.min(latest_event_time), latest_event_time);
+                self.schemas.add_loss();
+            }
+            // A watermark can be older than the signed one, if its source registered with a long `max_age_ms`.
+            let start_time =
+                if loss.can_precede_watermark { loss.start_time } else { loss.start_time.max(self.signed_watermark) };
+            let mut pending = self.create_loss(None, 0, start_time.min(now).cast_signed(), now);
+            pending.source = loss.name.into();
+            self.losses.add_loss(pending);
+        }
+    }
+
+    /// Counts `event_count` unknown events of the source as lost since `start_time`. Any of them can have named another
+    /// zone or schema. An `event_count` of 0 is an unknown number.
+    pub fn report_loss(&mut self, source_id: SourceId, event_count: u64, start_time: i64) {
+        self.location.add_loss(start_time.max(0).cast_unsigned(), self.clock.get_monotonic_time());
+        self.schemas.add_loss();
+        self.add_loss(Some(source_id), event_count, start_time);
+    }
+
+    /// Counts a loss of `source_id`, or of the robot itself, for the next `cbb.overflow` entry.
+    pub(super) fn add_loss(&mut self, source_id: Option<SourceId>, event_count: u64, start_time: i64) {
+        if !self.is_shut_down {
+            let now = self.clock.get_monotonic_time();
+            let loss = self.create_loss(source_id, event_count, start_time.min(now.cast_signed()), now);
+            self.losses.add_loss(loss);
+        }
+    }
+
+    /// Appends the entries that declare `loss`. With `must_state_start`, a `cbb.loss` entry is among them even if the
+    /// loss began after the head.
+    pub(super) fn append_declaration(&mut self, loss: &Loss, must_state_start: bool) {
+        let origin =
+            LossOrigin { source: &loss.source, contradicted_watermark: loss.contradicted_watermark }.to_string();
+        let first_monotonic_time = loss.start_time.max(0).cast_unsigned();
+        let span_start_time = first_monotonic_time.min(self.head.monotonic_time);
+        let watermark = self.signed_watermark;
+        self.has_retraction |= span_start_time < watermark && !self.losses.is_declared(loss.start_time, watermark);
+        if must_state_start || loss.start_time < self.head.monotonic_time.cast_signed() {
+            let is_since_clock_start = (1..MAX_CLOCK_START_TIME).contains(&first_monotonic_time);
+            let boot_count = if is_since_clock_start { self.anchors.get_clock_boot_count() } else { 0 };
+            // Nodes of earlier releases ignore a negative time, so it has an entry of its own.
+            let negative_start = (loss.start_time < 0).then_some((loss.start_time, 0));
+            for (start_time, boot_count) in
+                [(first_monotonic_time.cast_signed(), boot_count)].into_iter().chain(negative_start)
+            {
+                let max_age_ns = self.clock.get_monotonic_time().cast_signed().abs_diff(start_time);
+                let entry =
+                    SystemEvent::Loss { first_monotonic_time: start_time.cast_unsigned(), max_age_ns, boot_count };
+                // If the entry ends its segment, that resets the start.
+                self.losses.set_named_start_time(Some(start_time).filter(|_| !loss.source.is_empty()));
+                self.append_named_system_event(&entry, &origin);
+            }
+        }
+        let (refused_count, last_monotonic_time) = (loss.event_count, loss.end_time);
+        let entry = SystemEvent::Overflow { refused_count, first_monotonic_time, last_monotonic_time };
+        self.append_named_system_event(&entry, &origin);
+        self.losses.add_declaration(span_start_time..=self.head.monotonic_time);
+    }
+
+    /// Returns the time since the sources were last polled for a watermark. It is `None` in a boot without watermarks.
+    pub fn get_watermark_age(&self) -> Option<Duration> {
+        let age_ns = self.clock.get_monotonic_time().saturating_sub(self.poll_time);
+        self.has_watermarks().then(|| Duration::from_nanos(age_ns))
+    }
+
+    fn has_watermarks(&self) -> bool {
+        self.source_list.is_some() && self.input_state.is_none()
+    }
+
+    /// Records a watermark among the events of an active robot, if one is due.
+    pub fn record_due_watermark(&mut self, spool_bytes: u64) {
+        // After an idle entry, the first seal takes the place of the next one. A slow robot so needs no idle entries.
+        let interval = if std::mem::take(&mut self.follows_idle_entry) { Duration::ZERO } else { WATERMARK_INTERVAL };
+        if self.get_watermark_age().is_some_and(|age| age >= interval) {
+            self.record_watermark(spool_bytes);
+        }
+    }
+
+    /// Records the entry that an idle robot seals: a watermark, or a heartbeat if the sources allow none.
+    pub fn record_idle_entry(&mut self, spool_bytes: u64) {
+        let has_watermark = self.has_watermarks() && self.record_watermark(spool_bytes);
+        self.follows_idle_entry = true;
+        // Without an entry, waiting input can be dated back.
+        if !has_watermark && self.input_state != Some(InputState::Connected) && !self.has_waiting_input() {
+            // A full spool refuses heartbeats, and the overflow entry will account for that span.
+            let _ = self.record_system_event(&SystemEvent::Heartbeat, spool_bytes);
+        }
+    }
+
+    /// Returns whether a watermark was appended.
+    fn record_watermark(&mut self, spool_bytes: u64) -> bool {
+        if self.is_shut_down {
+            return false;
+        }
+        let watermark = self.poll_sources(MAX_EVENT_DELAY);
+        self.check_space(Event::default().estimate_stored_bytes(), false, spool_bytes).is_ok()
+            && self.append_watermark(watermark)
+    }
+
+    /// Returns the watermark, if the callers that are no source record no event above `max_age`.
+    fn poll_sources(&mut self, max_age: Duration) -> u64 {
+        self.poll_time = self.clock.get_monotonic_time();
+        let input_time =
+            self.input_queue.as_ref().map_or(u64::MAX, |queue| queue.get_executed_time()).min(self.poll_time);
+        let watermark = self.update_sources(|sources, now| sources.poll_watermark(input_time, now));
+        watermark.min(input_time.saturating_sub(max_age.as_nanos() as u64))
+    }
+
+    /// Appends the last watermark of the boot, which only the sources hold back.
+    pub(super) fn append_final_watermark(&mut self) {
+        if self.has_watermarks() {
+            let watermark = self.poll_sources(Duration::ZERO);
+            self.append_watermark(watermark);
+        }
+    }
+
+    /// Returns whether `watermark` states any progress, and so was appended.
+    fn append_watermark(&mut self, watermark: u64) -> bool {
+        if watermark <= self.signed_watermark || watermark < self.first_watermark_time {
+            return false;
+        }
+        // The entry has the earliest possible time, so that it keeps no later event from being dated back.
+        let entry_time = watermark.max(self.head.monotonic_time).max(self.losses.get_pending_end_time());
+        let Some(entry) = Watermark::new(watermark, entry_time) else {
+            return false;
+        };
+        self.entry_time = Some(entry_time);
+        self.append_deferred_entries();
+        self.append_system_event(&SystemEvent::Watermark(entry));
+        (self.entry_time, self.signed_watermark) = (None, watermark);
+        self.sources.remove_ended_sources(watermark);
+        true
+    }
+
+    /// Whether a loss that is not in the chain yet contradicts the signed watermark.
+    pub fn has_pending_retraction(&self) -> bool {
+        self.losses.has_undeclared_loss_before(self.signed_watermark)
+    }
+
+    pub fn forget_schemas(&mut self, source_id: SourceId) {
+        self.schemas.forget_source(source_id);
+    }
+
+    /// Returns a number that grows with each change which the next run must know.
+    pub fn get_source_revision(&self) -> u64 {
+        self.sources.get_revision() + self.schemas.get_revision()
+    }
+
+    /// Returns what the next run must know.
+    pub fn get_source_state(&self) -> SourceState {
+        SourceState { table: self.sources.to_stored(), schema_types: self.schemas.to_stored() }
+    }
+
+    pub fn list_lost_sources(&self) -> Vec<String> {
+        self.sources.iter_lost_names().take(MAX_LISTED_SOURCE_COUNT).map(String::from).collect()
+    }
+}

@@ -1,0 +1,84 @@
+//! The handle of a registered source.
+
+use std::sync::Arc;
+
+use crate::shared::Shared;
+use crate::source_table::SourceId;
+use crate::{Event, EventTime, Omissions, Receipt, RecordError};
+
+/// A source of events, from [`Robot::register_source`](crate::Robot::register_source). All times are monotonic.
+///
+/// The robot is covered only up to the source's watermark. Dropping the handle is a failure of the source, which
+/// declares the span from that watermark as lost.
+pub struct Source {
+    shared: Arc<Shared>,
+    id: SourceId,
+    is_reopened: bool,
+    has_ended: bool,
+}
+
+impl Source {
+    pub(crate) fn new(shared: Arc<Shared>, id: SourceId, is_reopened: bool) -> Self {
+        Self { shared, id, is_reopened, has_ended: false }
+    }
+
+    /// Whether the registration has ended a span in which a source of this name was missing.
+    pub fn is_reopened(&self) -> bool {
+        self.is_reopened
+    }
+
+    /// Like [`Robot::record_with_omissions`](crate::Robot::record_with_omissions), for an event of `time`.
+    /// The event is decoded with the schema that this source has recorded for its type.
+    pub fn record(
+        &self,
+        event: &Event<'_>,
+        time: EventTime,
+        omissions: &mut Omissions,
+    ) -> Result<Receipt, RecordError> {
+        self.shared.update_chain(|chain, spool_bytes| chain.record_event(event, self.id, time, omissions, spool_bytes))
+    }
+
+    /// Declares `event_count` events as lost from `start_time` until now. An `event_count` of 0 is an unknown number.
+    /// `start_time` is negative before the clock's start.
+    pub fn report_loss(&self, event_count: u64, start_time: i64) {
+        self.shared.update_chain(|chain, _| chain.report_loss(self.id, event_count, start_time));
+    }
+
+    /// States that each event of the source before `time` is recorded or reported as lost.
+    pub fn advance_watermark(&self, time: u64) {
+        self.shared.update_sources(|sources, now| sources.advance_watermark(self.id, time, now));
+    }
+
+    /// Has the watermark follow the robot's [`InputQueue`](crate::InputQueue), or else its clock, by `max_age_ms`.
+    /// [`Source::advance_watermark`] ends that.
+    pub fn follow_input(&self) {
+        self.shared.update_sources(|sources, now| sources.follow_input(self.id, now));
+    }
+
+    /// Replaces the `timeout_ms` of the registration.
+    pub fn set_timeout(&self, timeout_ms: u64) {
+        self.shared.update_sources(|sources, _| sources.set_timeout(self.id, timeout_ms));
+    }
+
+    /// Ends the source on purpose, after its last event.
+    pub fn close(mut self) {
+        self.shared.update_sources(|sources, now| sources.close_source(self.id, now));
+        self.has_ended = true;
+    }
+
+    /// Ends the source's connection because the recorder stops. The next run declares the span from the source's
+    /// watermark as lost, unless the source resumes its session.
+    pub fn suspend(mut self) {
+        self.shared.update_sources(|sources, now| sources.suspend_source(self.id, now));
+        self.has_ended = true;
+    }
+}
+
+impl Drop for Source {
+    fn drop(&mut self) {
+        if !self.has_ended {
+            self.shared.update_sources(|sources, now| sources.fail_source(self.id, now));
+        }
+        self.shared.recording.lock().chain.forget_schemas(self.id);
+    }
+}
