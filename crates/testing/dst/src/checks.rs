@@ -1,14 +1,12 @@
 //! One check for each promise, against the truth of the run.
 
-use std::collections::BTreeSet;
-
 use cbb_evidence::Reason;
 use cbb_format::{Finding, FindingKind, RobotId};
 
-use crate::fleet::format_robot_name;
 use crate::investigator::Question;
 use crate::listing::{Listing, MissingSpan};
 use crate::site::Location;
+use crate::truth::format_robot_name;
 use crate::truth::{TrueEvent, Truth};
 
 /// An answer, with what was known when it was asked.
@@ -21,7 +19,7 @@ pub struct AnswerCheck<'a> {
 }
 
 /// The position in the answer of each event of the truth.
-type Positions = [Option<usize>];
+pub type Positions = [Option<usize>];
 
 pub fn describe_event(event: &TrueEvent) -> String {
     format!("{}:{} at {}", format_robot_name(event.robot), event.token.sequence, event.time)
@@ -41,6 +39,7 @@ impl AnswerCheck<'_> {
         }
         let positions = self.check_contents()?;
         self.check_order(&positions)?;
+        self.check_acts(&positions)?;
         (0..self.robot_count).try_for_each(|robot| self.check_completeness(robot, &positions))?;
         self.check_subjects(&positions)
     }
@@ -60,7 +59,8 @@ impl AnswerCheck<'_> {
             } else if event.payload.as_ref() != Some(&expected.payload).filter(|_| !is_redacted[expected.robot])
                 && !(event.payload.is_none() && self.truth.can_lack_payload(expected))
             {
-                format!("has a payload of length {:?}", event.payload.as_ref().map(Vec::len))
+                let (length, is_held) = (event.payload.as_ref().map(Vec::len), self.truth.is_held(expected));
+                format!("has a payload of length {length:?}; is_held={is_held}")
             } else if !(event.earliest..=event.latest).contains(&expected.time) {
                 format!("is dated from {} to {}", event.earliest, event.latest)
             } else if !event.is_context
@@ -76,8 +76,9 @@ impl AnswerCheck<'_> {
         Ok(positions)
     }
 
+    /// Returns whether the cluster's own disks have `event`. `check_stranded_events` is for the other acknowledged events.
     fn was_saved(&self, event: &TrueEvent) -> bool {
-        event.saved_at.is_some_and(|time| time < self.asked_at)
+        event.saved_at.is_some_and(|time| time < self.asked_at) && !self.truth.is_stranded(event, self.asked_at)
     }
 
     /// P3: no event precedes an ancestor, also through saved events that the answer omits.
@@ -96,19 +97,23 @@ impl AnswerCheck<'_> {
         Ok(())
     }
 
-    fn iter_window(&self) -> impl Iterator<Item = (usize, &TrueEvent)> + Clone {
+    pub fn iter_window(&self) -> impl Iterator<Item = (usize, &TrueEvent)> + Clone {
         self.truth.events.iter().enumerate().filter(|(_, event)| self.question.window.contains(&event.time))
     }
 
     /// Returns whether the conduct of the robot of `span` explains that it can never be filled.
     fn is_permanent(&self, span: &MissingSpan) -> bool {
-        let is_among = |robots: &BTreeSet<usize>| robots.iter().any(|robot| format_robot_name(*robot) == span.robot);
+        let Some(robot) = (0..self.robot_count).find(|robot| format_robot_name(*robot) == span.robot) else {
+            return false;
+        };
         match span.reason {
             Reason::UncleanRestart => true,
             Reason::Expired => self.truth.expiry.is_some(),
-            Reason::Overflow => is_among(&self.truth.overflowed_robots),
-            Reason::Fork | Reason::Gap | Reason::NotSealed | Reason::BacklogPending => {
-                is_among(&self.truth.restored_robots)
+            Reason::Overflow => self.truth.overflowed_robots.contains(&robot),
+            Reason::Fork | Reason::Gap => self.truth.restored_robots.contains(&robot),
+            // A revoked key gives no coverage, and an enrolment that was never confirmed starts no robot.
+            Reason::NotSealed | Reason::BacklogPending => {
+                self.truth.has_abandoned_history(robot) || self.truth.administration.is_revoked(robot)
             }
             _ => false,
         }
@@ -130,12 +135,17 @@ impl AnswerCheck<'_> {
         }
         let spans = Vec::from_iter(summary.incomplete.iter().filter(|span| span.robot == name));
         let is_covered = summary.covered.contains(&name);
+        if !is_covered && spans.is_empty() && self.can_omit_robot(robot) {
+            return Ok(());
+        }
         if is_covered != spans.is_empty() && (is_covered || self.truth.was_in_site(robot, &self.question.window, false))
         {
             return Err(format!("P4: {name} has covered={is_covered} and spans={spans:?}"));
         }
-        let is_transient =
-            |reason| matches!(reason, Reason::NotSealed | Reason::BacklogPending | Reason::ReplicasUnavailable);
+        let is_transient = |reason| match reason {
+            Reason::RecorderLoss => self.truth.administration.iter_open_disasters(self.asked_at).next().is_some(),
+            _ => matches!(reason, Reason::NotSealed | Reason::BacklogPending | Reason::ReplicasUnavailable),
+        };
         if let Some(span) = spans.iter().find(|span| !is_transient(span.reason) && !self.is_permanent(span)) {
             return Err(format!("P2: an honest robot has {span:?}"));
         }
@@ -151,7 +161,9 @@ impl AnswerCheck<'_> {
             return Err(format!("P2: {name} has a saved fork in the window, and spans={spans:?}"));
         }
         // Nobody can know what a robot recorded on a branch that it never uploaded.
-        let is_knowable = |event: &TrueEvent| self.was_saved(event) || !self.truth.restored_robots.contains(&robot);
+        let is_knowable = |event: &TrueEvent| {
+            self.was_saved(event) || !(self.truth.has_abandoned_history(robot) || self.can_lack_chain(event))
+        };
         let is_named = |event: &TrueEvent| {
             let can_lack = |span: &MissingSpan| {
                 !self.was_saved(event)
@@ -212,12 +224,27 @@ impl AnswerCheck<'_> {
     }
 }
 
-/// P2: beside the recorder's own damage and lost tails, a finding must concern a robot that `is_restored`.
-pub fn check_finding(finding: &Finding, is_restored: impl Fn(RobotId) -> bool) -> Result<(), String> {
+/// P2: beside the recorder's own damage and lost tails, a finding has a cause in the run's record.
+/// `find_robot` returns the index of a registered robot.
+pub fn check_finding(
+    finding: &Finding,
+    truth: &Truth,
+    find_robot: impl Fn(RobotId) -> Option<usize>,
+) -> Result<(), String> {
+    let administration = &truth.administration;
+    let is_restored = |robot: usize| truth.restored_robots.contains(&robot);
+    let [robot, other_robot] = [finding.robot, finding.other_robot].map(|id| id.and_then(&find_robot));
     let is_true = match finding.kind {
         FindingKind::StorageDamage | FindingKind::LostTail => !finding.blames_robot,
-        FindingKind::Fork | FindingKind::Gap | FindingKind::ChainRestart => finding.robot.is_some_and(is_restored),
-        FindingKind::Mismatch => !finding.blames_robot && finding.other_robot.is_some_and(is_restored),
+        FindingKind::Fork | FindingKind::Gap => robot.is_some_and(is_restored),
+        FindingKind::ChainRestart => robot.is_some_and(|robot| truth.has_abandoned_history(robot)),
+        FindingKind::Mismatch => !finding.blames_robot && other_robot.is_some_and(is_restored),
+        FindingKind::AfterRevocation => {
+            robot.is_some_and(|it| administration.is_revoked(it) || administration.replaced_robots.contains(&it))
+        }
+        FindingKind::UnknownKey | FindingKind::RecorderLoss | FindingKind::WitnessRefusal => {
+            !finding.blames_robot && !administration.disasters.is_empty()
+        }
         _ => false,
     };
     is_true.then_some(()).ok_or_else(|| {

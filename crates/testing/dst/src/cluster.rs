@@ -7,7 +7,7 @@ use cbb_api::nodes::NodeDescription;
 use cbb_archive::Backend;
 use cbb_control_state::placement::PlacementSettings;
 use cbb_control_state::{Command, ControlState};
-use cbb_platform::{FileSystem, Platform};
+use cbb_platform::{FileSystem, MemoryFileSystem, Platform};
 use cbb_server::bootstrap::NewCluster;
 use cbb_server::config::NodeConfig;
 use cbb_server::{Node, NodeIdentity, bootstrap};
@@ -15,7 +15,8 @@ use tokio::task::AbortHandle;
 
 use crate::http::serve_api;
 use crate::machine::Machine;
-use crate::network::format_address;
+use crate::network::{ARCHIVE_HOST, HostId, format_address};
+use crate::objects::DiskObjectStore;
 
 /// Small files and short periods, so that a run of a minute flushes, merges and scrubs many times.
 const NODE_CONFIG: &str = include_str!("node.toml");
@@ -29,9 +30,31 @@ struct Process {
 
 pub struct Server {
     pub machine: Machine,
-    identity: NodeIdentity,
-    archive: Option<Backend>,
+    /// The contents of the identity file when the last process ended.
+    pub identity: NodeIdentity,
+    /// The disk of the archive, if the cluster has one.
+    archive: Option<MemoryFileSystem>,
     process: Option<Process>,
+    /// Whether the operator keeps the node from starting.
+    is_switched_off: bool,
+    pub is_removal_requested: bool,
+}
+
+/// A copy of everything that a node's machine stores.
+#[derive(Clone)]
+pub struct MachineImage {
+    pub disk: MemoryFileSystem,
+    pub identity: NodeIdentity,
+}
+
+pub fn format_node_name(host: HostId) -> String {
+    format!("node-{host}")
+}
+
+/// Returns the cold tier in the data directory on `disk`.
+pub fn open_private_backend(disk: &MemoryFileSystem) -> Backend {
+    let directory = parse_node_config().data_directory.join("cold");
+    Backend::new_private_store(Arc::new(DiskObjectStore { disk: disk.clone(), directory, link: None }))
 }
 
 pub fn parse_node_config() -> NodeConfig {
@@ -39,18 +62,29 @@ pub fn parse_node_config() -> NodeConfig {
 }
 
 impl Server {
-    /// Starts the node unless it is running.
+    /// Returns the environment and the configuration of a new process on the machine.
+    pub fn start_process(&mut self) -> (Platform, NodeConfig) {
+        // If a fault fails this, it also fails the process.
+        let _ = self.machine.disk.create_directories(Path::new("/node"));
+        let (platform, mut config) = (self.machine.start_process(), parse_node_config());
+        config.archive.injected_backend = Some(match self.archive.clone() {
+            Some(disk) => {
+                let link = Some(self.machine.fabric.create_link(self.machine.host, ARCHIVE_HOST));
+                Backend::new_shared(Arc::new(DiskObjectStore { disk, directory: "/archive".into(), link }), "fleet")
+            }
+            None => open_private_backend(&self.machine.disk),
+        });
+        (platform, config)
+    }
+
+    /// Starts the node unless it is running or switched off.
     pub fn start(&mut self) {
-        if self.process.is_some() {
+        if self.process.is_some() || self.is_switched_off {
             return;
         }
-        // If a fault fails this, it also fails the start of the node.
-        let _ = self.machine.disk.create_directories(Path::new("/node"));
-        let (platform, identity, node) =
-            (self.machine.start_process(), self.identity.clone(), Arc::new(OnceLock::new()));
+        let ((platform, config), identity) = (self.start_process(), self.identity.clone());
+        let node = Arc::new(OnceLock::new());
         let (started_node, host) = (node.clone(), self.machine.host);
-        let mut config = parse_node_config();
-        config.archive.injected_backend.clone_from(&self.archive);
         let task = tokio::spawn(async move {
             match Node::start(platform, config, identity).await {
                 Ok(node) => serve_api(started_node.get_or_init(|| node).clone()).await,
@@ -62,6 +96,7 @@ impl Server {
 
     /// Ends the process with a power cut. Its shutdown can reach neither disk nor network.
     pub fn crash(&mut self) {
+        self.identity = self.get_identity();
         self.machine.cut_power();
         let Some(process) = self.process.take() else {
             return;
@@ -70,6 +105,38 @@ impl Server {
         if let Some(node) = process.node.get().cloned() {
             tokio::spawn(async move { node.shut_down().await });
         }
+    }
+
+    pub fn switch_off(&mut self) {
+        self.crash();
+        self.is_switched_off = true;
+    }
+
+    pub fn switch_on(&mut self) {
+        self.is_switched_off = false;
+        self.start();
+    }
+
+    fn get_identity(&self) -> NodeIdentity {
+        self.get_node().map_or_else(|| self.identity.clone(), |node| NodeIdentity::clone(&node.identity.get()))
+    }
+
+    /// Returns what a snapshot of the running machine has. `seed` decides which unsynced writes those are.
+    pub fn take_image(&self, seed: u64) -> MachineImage {
+        MachineImage { disk: self.machine.disk.copy_after_power_loss(seed), identity: self.get_identity() }
+    }
+
+    /// Replaces the data directory of the stopped node with that of `source`, and keeps the files beside it.
+    pub fn replace_data_directory(&mut self, source: &MemoryFileSystem) {
+        let (disk, data_directory) = (MemoryFileSystem::default(), parse_node_config().data_directory);
+        for (source, is_data) in [(source, true), (&self.machine.disk, false)] {
+            for (path, _) in source.list_files().iter().filter(|it| it.0.starts_with(&data_directory) == is_data) {
+                disk.create_directories(path.parent().unwrap_or(path))
+                    .and_then(|()| disk.replace_file(path, &source.read_file(path)?))
+                    .expect("the disks have no fault");
+            }
+        }
+        self.machine.disk = disk;
     }
 
     /// Restarts the node if it refused to start, as a service manager does.
@@ -98,7 +165,7 @@ impl Server {
 pub fn generate_cluster(platform: &Platform, machines: &[Machine]) -> NewCluster {
     let config = parse_node_config();
     let describe_node = |machine: &Machine| NodeDescription {
-        name: format!("node-{}", machine.host),
+        name: format_node_name(machine.host),
         address: format_address(machine.host, config.listen_address.port()),
         api_address: format_address(machine.host, config.http.listen_address.port()),
         failure_domain: format!("rack-{}", machine.host),
@@ -122,7 +189,7 @@ pub async fn start_servers(
     machines: Vec<Machine>,
     identities: Vec<NodeIdentity>,
     state: &ControlState,
-    archive: Option<Backend>,
+    archive: Option<MemoryFileSystem>,
 ) -> Vec<Server> {
     let mut servers = Vec::new();
     for (mut machine, identity) in machines.into_iter().zip(identities) {
@@ -130,7 +197,14 @@ pub async fn start_servers(
         cbb_consensus::initialize_directory(&machine.start_process(), &directory, state)
             .await
             .expect("the disk is empty");
-        servers.push(Server { machine, identity, archive: archive.clone(), process: None });
+        servers.push(Server {
+            machine,
+            identity,
+            archive: archive.clone(),
+            process: None,
+            is_switched_off: false,
+            is_removal_requested: false,
+        });
     }
     servers.iter_mut().for_each(Server::start);
     servers

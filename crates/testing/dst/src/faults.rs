@@ -3,6 +3,7 @@
 //! Any number of nodes may be down or cut off together. Disks lose saved data on only one node at a
 //! time, and only one node has a wrong clock, because the promises hold only then.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -16,7 +17,8 @@ use tokio::time::Instant;
 use crate::cluster::Server;
 use crate::fleet::SimulatedRobot;
 use crate::machine::NORMAL_DISK_DELAY_MS;
-use crate::network::HostId;
+use crate::network::{ARCHIVE_HOST, Fabric, INVESTIGATOR_HOST};
+use crate::truth::START_TIME;
 
 const MONTH_NS: i64 = 30 * 24 * 3600 * 1_000_000_000;
 
@@ -56,11 +58,21 @@ pub enum Fault {
     RobotOverflow,
     /// The robot shuts down cleanly.
     RobotShutdown,
+    /// A firewall refuses and resets the connections between a node and its peers.
+    RejectingFirewall,
+    /// A node reaches neither the archive nor the witness.
+    ServiceOutage,
+}
+
+impl Fault {
+    pub fn destroys_node_data(self) -> bool {
+        matches!(self, FlippedBit | MissingFile | EmptyDisk | OldDisk)
+    }
 }
 
 use Fault::*;
 
-const FAULTS: [(Fault, &str); 24] = [
+pub const FAULTS: [(Fault, &str); 24] = [
     (PowerLoss, "power losses"),
     (PowerLossDuringWrite, "power losses during a write"),
     (ClusterPowerLoss, "cluster power losses"),
@@ -87,12 +99,14 @@ const FAULTS: [(Fault, &str); 24] = [
     (InvestigatorCutOff, "investigator cuts"),
 ];
 
-const EXTENDED_FAULTS: [(Fault, &str); 4] = [
+pub const EXTENDED_FAULTS: [(Fault, &str); 4] = [
     (HungDisk, "hung disks"),
     (OpenErrors, "open errors"),
     (RobotOverflow, "robot overflows"),
     (RobotShutdown, "robot shutdowns"),
 ];
+pub const RECOVERY_FAULTS: [(Fault, &str); 2] =
+    [(RejectingFirewall, "rejecting firewalls"), (ServiceOutage, "service outages")];
 const HUNG_DISK_DELAY_MS: u64 = 20_000;
 const EIO: i32 = 5;
 
@@ -100,7 +114,14 @@ const EIO: i32 = 5;
 pub struct World {
     pub servers: Vec<Server>,
     pub robots: Vec<SimulatedRobot>,
-    pub investigator_host: HostId,
+    pub fabric: Arc<Fabric>,
+}
+
+impl World {
+    /// Returns the nodes whose removal was not requested, or is known to have failed.
+    pub fn iter_members(&self) -> impl Iterator<Item = &Server> {
+        self.servers.iter().filter(|server| !server.is_removal_requested)
+    }
 }
 
 /// A fault in force.
@@ -127,14 +148,10 @@ pub struct FaultInjector {
 }
 
 impl FaultInjector {
-    pub fn new(world: &World, is_extended: bool, mut random: StdRng) -> Self {
+    pub fn new(world: &World, faults: impl Iterator<Item = (Fault, &'static str)>, mut random: StdRng) -> Self {
         let share = *[0.2, 0.4, 0.9].choose(&mut random).expect("the list is not empty");
         Self {
-            enabled: FAULTS
-                .into_iter()
-                .chain(EXTENDED_FAULTS.into_iter().filter(|_| is_extended))
-                .filter(|_| random.random_bool(share))
-                .collect(),
+            enabled: faults.filter(|_| random.random_bool(share)).collect(),
             active: Vec::new(),
             old_disks: world.servers.iter().map(|server| server.machine.disk.copy_after_power_loss(0)).collect(),
             old_images: world.robots.iter().map(|robot| robot.machine.disk.copy_after_power_loss(0)).collect(),
@@ -143,6 +160,11 @@ impl FaultInjector {
             wrong_clock_server: random.random_range(0..world.servers.len()),
             random,
         }
+    }
+
+    /// Discards the earlier copies of the flash of `robot`, whose directory is new.
+    pub fn renew_image(&mut self, world: &World, robot: usize) {
+        self.old_images[robot] = world.robots[robot].machine.disk.copy_after_power_loss(0);
     }
 
     /// Starts a random fault, and returns its name if it was applicable.
@@ -200,12 +222,17 @@ impl FaultInjector {
                 fabric.set_blocked(machine.host, peer, is_active);
                 fabric.set_blocked(peer, machine.host, is_active);
             }),
+            RejectingFirewall => {
+                let peers = (0..world.servers.len()).filter(|peer| *peer != machine.host);
+                peers.for_each(|peer| fabric.set_rejected([machine.host, peer], is_active));
+            }
+            ServiceOutage => fabric.set_blocked(machine.host, ARCHIVE_HOST, is_active),
             OneWayPartition => fabric.set_blocked(active.server, active.other_server, is_active),
             PairPartition => {
                 fabric.set_blocked(active.server, active.other_server, is_active);
                 fabric.set_blocked(active.other_server, active.server, is_active);
             }
-            InvestigatorCutOff => fabric.set_blocked(active.server, world.investigator_host, is_active),
+            InvestigatorCutOff => fabric.set_blocked(active.server, INVESTIGATOR_HOST, is_active),
             SlowDisk => machine.executor.max_disk_delay_ms.store(disk_delay_ms, Ordering::Relaxed),
             HungDisk => {
                 let delay_ms = if is_active { HUNG_DISK_DELAY_MS } else { NORMAL_DISK_DELAY_MS };
@@ -230,7 +257,7 @@ impl FaultInjector {
     }
 
     fn start_fault(&mut self, world: &mut World, active: &ActiveFault) -> Option<()> {
-        if matches!(active.fault, FlippedBit | MissingFile | EmptyDisk | OldDisk) {
+        if active.fault.destroys_node_data() {
             self.claim_damage(world, active.server, active.fault != EmptyDisk)?;
         }
         Self::set_conditions(world, active, true);
@@ -289,7 +316,7 @@ impl FaultInjector {
                 world.robots[active.robot].restore_image(self.old_images[active.robot].copy_after_power_loss(0))?;
             }
             RobotClockJump => {
-                let offset_ns = *[0, 2_000_000_000, -MONTH_NS, 5 * MONTH_NS, -crate::run::START_TIME].choose(random)?;
+                let offset_ns = *[0, 2_000_000_000, -MONTH_NS, 5 * MONTH_NS, -START_TIME].choose(random)?;
                 world.robots[active.robot].machine.clock.wall_offset_ns.store(offset_ns, Ordering::Relaxed);
             }
             _ => {}

@@ -4,25 +4,23 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_api::nodes::NodeContact;
 use cbb_client::{Enrollment, Event, Lane, Observer, OfflineRobot, Robot, RobotOptions};
 use cbb_control_state::{Command, ControlState, DEFAULT_ROBOT_LOAD};
-use cbb_format::{ChainId, ChainRange, Citation, Name, Pose, SiteId};
-use cbb_platform::{Clock, MemoryFileSystem, TokioClock};
+use cbb_format::{ChainId, ChainRange, Citation, FleetId, KeyId, Name, Pose, SiteId};
+use cbb_platform::{Clock, FileSystem, MemoryFileSystem, TokioClock};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use crate::machine::Machine;
 use crate::site::{Location, Reporting, ZONES, draw_point};
-use crate::truth::{SharedTruth, TrueEvent};
+use crate::truth::{SharedTruth, TrueEvent, format_robot_name};
 
 const DIRECTORY: &str = "/robot";
+const KEY_PATH: &str = "/robot/identity.key";
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 pub const EVENT_TYPES: [&str; 3] = ["scan", "plan", "brake"];
-
-pub fn format_robot_name(index: usize) -> String {
-    format!("robot-{index}")
-}
 
 struct AcknowledgementObserver {
     truth: SharedTruth,
@@ -38,6 +36,10 @@ impl Observer for AcknowledgementObserver {
 pub struct SimulatedRobot {
     pub machine: Machine,
     pub running: Option<Robot>,
+    /// Whether the robot has an enrolled directory, and is meant to run.
+    pub is_in_service: bool,
+    /// The key of the robot's directory.
+    pub key: Option<KeyId>,
     /// A process that has begun its shutdown.
     stopping: Option<Robot>,
     index: usize,
@@ -49,35 +51,18 @@ pub struct SimulatedRobot {
 }
 
 impl SimulatedRobot {
-    /// Creates the robot's directory on `machine` and registers it in `state`.
-    pub fn enroll(
+    /// Returns a robot without a directory.
+    pub fn new(
         (index, reporting): (usize, Reporting),
-        mut machine: Machine,
-        state: &mut ControlState,
-        site: SiteId,
+        machine: Machine,
         truth: SharedTruth,
         true_clock: TokioClock,
     ) -> Self {
-        let name = format_robot_name(index);
-        let enrollment = Enrollment::prepare(&machine.start_process(), Path::new(DIRECTORY), state.fleet.id, &name)
-            .expect("the disk is empty");
-        let (public_key, chain, time) = (enrollment.public_key, Some(enrollment.chain), true_clock.get_wall_time());
-        let command = Command::EnrollRobot(cbb_control_state::Enrollment {
-            name,
-            site,
-            public_key,
-            chain,
-            time,
-            load: DEFAULT_ROBOT_LOAD,
-        });
-        state.apply(command).expect("the robot is new");
-        let nodes = state.nodes.iter().map(|node| cbb_consensus::get_contact(node)).collect();
-        let options =
-            RobotOptions { spool_limit_bytes: 16 << 20, max_reconnect_delay_ms: 1000, ..RobotOptions::default() };
-        enrollment.complete(nodes, options).expect("the disk has no fault");
         Self {
             machine,
             running: None,
+            is_in_service: false,
+            key: None,
             stopping: None,
             index,
             reporting,
@@ -88,9 +73,64 @@ impl SimulatedRobot {
         }
     }
 
-    /// Boots the robot unless it is running.
+    /// Creates the robot's directory and registers it in `state`.
+    pub fn enroll_initially(&mut self, state: &mut ControlState, site: SiteId) {
+        let enrollment = self.prepare_enrollment(state.fleet.id);
+        let command = Command::EnrollRobot(cbb_control_state::Enrollment {
+            name: format_robot_name(self.index),
+            site,
+            public_key: enrollment.public_key,
+            chain: Some(enrollment.chain),
+            time: self.observer.true_clock.get_wall_time(),
+            load: DEFAULT_ROBOT_LOAD,
+        });
+        state.apply(command).expect("the robot is new");
+        self.complete_enrollment(
+            state.fleet.id,
+            state.nodes.iter().map(|node| cbb_consensus::get_contact(node)).collect(),
+        );
+    }
+
+    /// Stops the robot, and returns the key and the chain of its directory, which it creates if it is missing.
+    pub fn prepare_enrollment(&mut self, fleet: FleetId) -> Enrollment {
+        self.take_out_of_service();
+        Enrollment::prepare(&self.machine.start_process(), Path::new(DIRECTORY), fleet, &format_robot_name(self.index))
+            .expect("the disk has no fault")
+    }
+
+    /// Gives the robot the `nodes` of the cluster's reply, so that it can boot.
+    pub fn complete_enrollment(&mut self, fleet: FleetId, nodes: Vec<NodeContact>) {
+        let options =
+            RobotOptions { spool_limit_bytes: 16 << 20, max_reconnect_delay_ms: 1000, ..RobotOptions::default() };
+        let enrollment = self.prepare_enrollment(fleet);
+        enrollment.complete(nodes, options).expect("the disk has no fault");
+        (self.is_in_service, self.key) = (true, Some(enrollment.public_key.get_id()));
+    }
+
+    pub fn take_out_of_service(&mut self) {
+        if std::mem::take(&mut self.is_in_service) {
+            self.crash();
+        }
+    }
+
+    pub fn read_key(&self) -> Vec<u8> {
+        self.machine.disk.read_file(Path::new(KEY_PATH)).expect("the robot has a directory")
+    }
+
+    /// Replaces the robot's flash with one that is empty, or has only `key`.
+    pub fn erase_flash(&mut self, key: Option<&[u8]>) {
+        self.take_out_of_service();
+        self.machine.disk = MemoryFileSystem::default();
+        if let Some(key) = key {
+            let disk = &self.machine.disk;
+            let result = disk.create_directories(Path::new(DIRECTORY));
+            result.and_then(|()| disk.replace_file(Path::new(KEY_PATH), key)).expect("the disk has no fault");
+        }
+    }
+
+    /// Boots the robot unless it is running or out of service.
     pub fn boot(&mut self) {
-        if self.running.is_some() {
+        if self.running.is_some() || !self.is_in_service {
             return;
         }
         if self.stopping.is_some() {
@@ -132,9 +172,10 @@ impl SimulatedRobot {
         Some(())
     }
 
-    /// Cuts the power and replaces the flash with `image`. Returns `None` if that has happened before.
+    /// Cuts the power and replaces the flash with `image`. Returns `None` if that has happened before,
+    /// or the robot is out of service.
     pub fn restore_image(&mut self, image: MemoryFileSystem) -> Option<()> {
-        let is_first = self.observer.truth.lock().restored_robots.insert(self.index);
+        let is_first = self.is_in_service && self.observer.truth.lock().restored_robots.insert(self.index);
         is_first.then(|| {
             self.crash();
             self.machine.disk = image;

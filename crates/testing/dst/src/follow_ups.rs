@@ -14,11 +14,11 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::checks::{AnswerCheck, accepts_name, describe_event};
-use crate::fleet::format_robot_name;
 use crate::investigator::{Defect, Investigator, Question, Reply, Route, is_caused_by_faults};
 use crate::listing::{Listing, list_unanchored_robots};
-use crate::run::START_TIME;
 use crate::site::{OTHER_SITE, SITE};
+use crate::truth::START_TIME;
+use crate::truth::format_robot_name;
 use crate::truth::{TrueEvent, Truth};
 
 const SEARCH_LIMIT: usize = 10_000;

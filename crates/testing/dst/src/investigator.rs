@@ -4,20 +4,26 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cbb_api::access::CALLER_PATH;
 use cbb_api::query::{Circle, EXPORT_PATH, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, SelectionRequest};
-use cbb_api::{ApiError, Client, ErrorCode, Request};
+use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request, Secret};
 use cbb_evidence::{DecodeOptions, Reason, Serial, TrustRoot, verify_bundle};
-use cbb_platform::{Clock, TokioClock};
+use cbb_platform::{Clock, Network, TokioClock};
 use cbb_retrieval::QueryReply;
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use crate::administration::AnsweredRequest;
 use crate::checks::AnswerCheck;
-use crate::fleet::{EVENT_TYPES, format_robot_name};
+use crate::cluster::format_node_name;
+use crate::fleet::EVENT_TYPES;
+use crate::http::create_client;
 use crate::listing::{Listing, ReadError};
 use crate::site::{SITE, ZONES, draw_point};
 use crate::truth::SharedTruth;
+use crate::truth::format_robot_name;
 
 /// How an answer reaches the investigator.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +61,10 @@ pub enum Defect {
     ShortSearch,
     /// Each count is zero.
     ZeroCount,
+    /// The audit log lacks the exports.
+    MissingAuditEntries,
+    /// No hold is listed.
+    MissingHolds,
 }
 
 #[derive(Clone, Debug)]
@@ -104,7 +114,11 @@ pub enum Reply {
 #[derive(Clone)]
 pub struct Investigator {
     pub client: Client,
-    pub trust_root: Arc<TrustRoot>,
+    /// The addresses and the sockets of `client`, for requests with another token.
+    pub client_config: ClientConfig,
+    pub network: Arc<dyn Network>,
+    /// A restore replaces it.
+    pub trust_root: Arc<Mutex<TrustRoot>>,
     pub truth: SharedTruth,
     pub true_clock: TokioClock,
     pub robot_count: usize,
@@ -112,7 +126,21 @@ pub struct Investigator {
 }
 
 impl Investigator {
+    /// Asks `question`, and notes an answered one for the check of the audit log.
     pub async fn fetch_reply(&self, question: &Question) -> Result<Reply, ApiError> {
+        let (asked_at, selection) = (self.true_clock.get_wall_time(), &question.request.selection);
+        let reply = self.send_question(question).await?;
+        let is_single_node = matches!(question.route, Route::ExportFromNode | Route::QueryFromNode);
+        self.truth.lock().administration.answered_requests.push(AnsweredRequest {
+            action: if matches!(reply, Reply::Bundle(_)) { "export" } else { "query" },
+            markers: vec![selection.from.clone(), selection.to.clone()],
+            node: is_single_node.then(|| format_node_name(question.nonce % self.client.endpoint_count())),
+            period: asked_at..=self.true_clock.get_wall_time(),
+        });
+        Ok(reply)
+    }
+
+    async fn send_question(&self, question: &Question) -> Result<Reply, ApiError> {
         let (client, request) = (&self.client.with_preferred_endpoint(question.nonce), &question.request);
         let (selection, format) = (request.selection.clone(), QueryFormat::Jsonl);
         Ok(match question.route {
@@ -133,10 +161,18 @@ impl Investigator {
         })
     }
 
+    /// Returns whether the node with the index `node` answers a request with `token`.
+    pub fn is_token_accepted(&self, token: &Secret, node: usize) -> impl Future<Output = bool> + use<> {
+        let config = ClientConfig { token: Some(token.clone()), ..self.client_config.clone() };
+        let client = create_client(&config, self.network.clone()).with_single_endpoint(node);
+        async move { client.fetch_bytes(&Request::get(CALLER_PATH)).await.is_ok() }
+    }
+
     /// P6: `bundle` verifies, and does not once the byte at `nonce` has changed or the file ends there.
     fn read_bundle(&self, mut bundle: Vec<u8>, nonce: usize) -> Result<Listing, ReadError> {
         let options = DecodeOptions { keep_payloads: true, verify_seals: true };
-        let verify = |bytes: &[u8]| verify_bundle(Bytes::copy_from_slice(bytes), &self.trust_root, options, &Serial);
+        let verify =
+            |bytes: &[u8]| verify_bundle(Bytes::copy_from_slice(bytes), &self.trust_root.lock(), options, &Serial);
         let (offset, mask) = (nonce % bundle.len(), 1 << (nonce % 7));
         if matches!(self.defect, Some(Defect::DamagedBundle)) {
             bundle[offset] ^= mask;
@@ -157,6 +193,7 @@ impl Investigator {
             Reply::JsonLines(body) => Listing::from_json_lines(&body),
             Reply::Evaluated(answer) => Listing::from_answer(&answer),
         }?;
+        listing.summary.merge_namesakes();
         let (Listing { summary, events }, middle) = (&mut listing, nonce / 2);
         match self.defect {
             Some(Defect::SwappedEvents) if events.len() > 1 => {
@@ -204,7 +241,14 @@ impl Investigator {
                 asked_at,
                 robot_count: self.robot_count,
             };
-            check.find_violation().map(|()| check.check_finality())
+            let result = check.find_violation().map(|()| check.check_finality());
+            if listing.summary.registry_confirmed && question.request.redacted_robots.is_empty() {
+                for event in listing.events.iter().filter(|event| event.payload.is_none()) {
+                    let Some(&index) = truth.indexes.get(&event.hash) else { continue };
+                    truth.administration.expired_events.entry(index).or_insert(answered_at);
+                }
+            }
+            result
         });
         result.unwrap_or_else(|violation| {
             let violation = format!("{violation}; asked at {asked_at}, answered at {answered_at}: {question:?}");

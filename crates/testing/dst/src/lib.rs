@@ -3,6 +3,9 @@
 //!
 //! A run is a function of its seed. `docs/testing.md` lists the faults and the checks.
 
+mod act_checks;
+mod administration;
+mod audit;
 #[cfg(tokio_unstable)]
 mod blocking_pool;
 mod checks;
@@ -10,15 +13,21 @@ mod cluster;
 mod faults;
 mod fleet;
 mod follow_ups;
+mod health;
 mod http;
 mod investigator;
 mod listing;
+mod load;
 mod machine;
 mod network;
+mod objects;
 mod operator;
+mod panics;
+mod recovery;
 mod run;
+mod simulation;
 mod site;
 mod truth;
 
 pub use investigator::Defect;
-pub use run::{Outcome, Variant, run_seed, run_variant};
+pub use run::{Outcome, Variant, is_recovery_seed, run_seed, run_variant};

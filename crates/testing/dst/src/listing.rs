@@ -17,6 +17,7 @@ pub struct ListedEvent {
     pub sequence: u64,
     pub hash: Hash,
     pub is_context: bool,
+    pub is_after_revocation: bool,
     pub earliest: i64,
     pub latest: i64,
     pub time_basis: String,
@@ -46,6 +47,30 @@ pub struct Summary {
     pub unlocated: Vec<String>,
     pub incomplete: Vec<MissingSpan>,
     pub fork_absence_confirmed: bool,
+    pub registry_confirmed: bool,
+}
+
+/// Returns `NAME` for the namesake `NAME~CHAINPREFIX` that an import has registered, and any other name unchanged.
+pub fn get_genesis_name(name: &str) -> &str {
+    name.split_once('~').map_or(name, |(name, _)| name)
+}
+
+impl Summary {
+    /// Lists each namesake under its genesis name, which is covered or elsewhere only if all of its robots are.
+    pub fn merge_namesakes(&mut self) {
+        let Self { covered, selected, elsewhere, unlocated, incomplete, .. } = self;
+        let names = covered.iter().chain(incomplete.iter().map(|span| &span.robot));
+        let merged = Vec::from_iter(names.filter_map(|name| Some(name.split_once('~')?.0.to_owned())));
+        let lists = [&mut *covered, selected, elsewhere, unlocated].into_iter().flatten();
+        for name in lists.chain(incomplete.iter_mut().map(|span| &mut span.robot)) {
+            name.truncate(get_genesis_name(name).len());
+        }
+        for name in merged {
+            let is_incomplete = incomplete.iter().any(|span| span.robot == name);
+            covered.retain(|it| *it != name || !is_incomplete);
+            elsewhere.retain(|it| *it != name || !(is_incomplete || selected.contains(it)));
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -55,7 +80,7 @@ pub struct Listing {
     pub events: Vec<ListedEvent>,
 }
 
-fn parse_time(text: &str) -> Result<i64, ReadError> {
+pub fn parse_time(text: &str) -> Result<i64, ReadError> {
     Ok(text.parse::<jiff::Timestamp>()?.as_nanosecond().try_into()?)
 }
 
@@ -150,6 +175,7 @@ impl Listing {
                 time_basis: event.time_basis().as_str().to_owned(),
                 hash: event.hash(),
                 is_context: event.is_context(),
+                is_after_revocation: event.is_after_revocation(),
                 earliest: interval.earliest,
                 latest: interval.latest,
                 payload,
@@ -169,6 +195,7 @@ impl Listing {
                     time_basis,
                     hash: row.hash.parse()?,
                     is_context: row.context,
+                    is_after_revocation: row.after_revocation,
                     earliest: parse_time(&row.earliest)?,
                     latest: parse_time(&row.latest)?,
                     payload: row.payload_base64.map(|text| BASE64_STANDARD.decode(text)).transpose()?,

@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use clap::Parser;
 use parking_lot::Mutex;
+use tokio::time::Instant;
+use tracing_subscriber::fmt::format::Writer;
 
 /// Simulates clusters under faults. Set RUST_LOG=info to trace one seed.
 #[derive(Parser)]
@@ -25,12 +27,21 @@ struct Arguments {
     /// Adds searches, counts and explanations during the faults, further faults, an operator, an archive, and a final comparison of all routes.
     #[arg(long)]
     extended: bool,
+    /// Runs only the seeds of the range that are recovery runs.
+    #[arg(long, conflicts_with = "extended")]
+    only_recovery: bool,
+}
+
+/// Writes the simulated seconds since the first log line of the run, which has its own thread.
+fn format_run_time(writer: &mut Writer<'_>) -> std::fmt::Result {
+    thread_local!(static START: Instant = Instant::now());
+    write!(writer, "{:7.3}", START.with(Instant::elapsed).as_secs_f64())
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     tracing_subscriber::fmt()
-        .without_time()
+        .with_timer(format_run_time as fn(&mut Writer<'_>) -> std::fmt::Result)
         .with_ansi(false)
         .with_env_filter(
             tracing_subscriber::EnvFilter::builder()
@@ -40,12 +51,19 @@ fn main() -> ExitCode {
         .init();
     let (started_count, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
     let totals = Mutex::new(BTreeMap::<&str, u64>::new());
-    let variant = cbb_dst::Variant { is_extended: arguments.extended, defect: None };
+    let variant = cbb_dst::Variant {
+        is_extended: arguments.extended,
+        is_recovery_enabled: arguments.only_recovery,
+        defect: None,
+    };
     let run_seeds = || {
         while failure_count.load(Ordering::Relaxed) < arguments.max_failures
             && let Some(index) =
                 Some(started_count.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < arguments.count)
         {
+            if arguments.only_recovery && !cbb_dst::is_recovery_seed(arguments.seed + index) {
+                continue;
+            }
             let outcome = cbb_dst::run_variant(arguments.seed + index, variant);
             if let Some(description) = outcome.describe_failure() {
                 failure_count.fetch_add(1, Ordering::Relaxed);

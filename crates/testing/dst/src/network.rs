@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -13,6 +14,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 /// The share of packets that need a retransmission.
@@ -20,6 +22,29 @@ const RETRANSMISSION_PROBABILITY: f64 = 0.005;
 
 /// A machine's number. Its address is `host-NUMBER:PORT`.
 pub type HostId = usize;
+
+pub const INVESTIGATOR_HOST: HostId = 100;
+pub const ADMINISTRATOR_HOST: HostId = 101;
+pub const ARCHIVE_HOST: HostId = 102;
+/// A call over a [`Link`] fails after this time, as an HTTP client's does.
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The loss of a site's uplink. The investigator still reaches both sides.
+#[derive(Default)]
+pub struct Cut {
+    /// Nothing passes between these hosts and the others.
+    pub hosts: BTreeSet<HostId>,
+    /// Whether a firewall refuses and resets connections, in place of dropping their packets.
+    pub is_rejecting: bool,
+    pub is_archive_reachable: bool,
+}
+
+impl Cut {
+    fn separates(&self, hosts: [HostId; 2]) -> bool {
+        let is_exempt = |host| host == INVESTIGATOR_HOST || (host == ARCHIVE_HOST && self.is_archive_reachable);
+        self.hosts.contains(&hosts[0]) != self.hosts.contains(&hosts[1]) && !hosts.into_iter().any(is_exempt)
+    }
+}
 
 /// One run of a process on a host.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,7 +59,12 @@ struct Topology {
     blocked: BTreeSet<(HostId, HostId)>,
     /// Nothing passes to or from these hosts.
     silent: BTreeSet<HostId>,
+    /// A firewall refuses and resets the connections between each pair, whose lower host is first.
+    rejected: BTreeSet<[HostId; 2]>,
+    cut: Cut,
     incarnations: BTreeMap<HostId, u64>,
+    /// When a link or the process of each host last changed.
+    change_times: BTreeMap<HostId, Instant>,
 }
 
 impl Topology {
@@ -42,6 +72,13 @@ impl Topology {
         !self.blocked.contains(&(source, destination))
             && !self.silent.contains(&source)
             && !self.silent.contains(&destination)
+            && !self.cut.separates([source, destination])
+            && !self.is_rejected(source, destination)
+    }
+
+    fn is_rejected(&self, source: HostId, destination: HostId) -> bool {
+        self.rejected.contains(&[source.min(destination), source.max(destination)])
+            || (self.cut.is_rejecting && self.cut.separates([source, destination]))
     }
 
     fn is_running(&self, process: Process) -> bool {
@@ -57,16 +94,30 @@ pub struct Fabric {
     /// By address.
     listeners: Mutex<BTreeMap<String, (Process, Backlog)>>,
     random: Mutex<StdRng>,
+    /// The number of connections that a firewall has refused.
+    pub rejection_count: AtomicUsize,
 }
 
 impl Fabric {
     pub fn new(random: StdRng) -> Arc<Self> {
-        Arc::new(Self { topology: watch::Sender::default(), listeners: Mutex::default(), random: Mutex::new(random) })
+        Arc::new(Self {
+            topology: watch::Sender::default(),
+            listeners: Mutex::default(),
+            random: Mutex::new(random),
+            rejection_count: 0.into(),
+        })
+    }
+
+    fn change_topology(&self, hosts: impl IntoIterator<Item = HostId>, change: impl FnOnce(&mut Topology)) {
+        self.topology.send_modify(|topology| {
+            topology.change_times.extend(hosts.into_iter().map(|host| (host, Instant::now())));
+            change(topology);
+        });
     }
 
     /// Ends the process on `host`. Its peers notice as soon as packets pass.
     pub fn end_process(&self, host: HostId) {
-        self.topology.send_modify(|topology| *topology.incarnations.entry(host).or_default() += 1);
+        self.change_topology([host], |topology| *topology.incarnations.entry(host).or_default() += 1);
     }
 
     /// Returns the sockets of a new process on `host`.
@@ -77,15 +128,52 @@ impl Fabric {
     }
 
     pub fn set_blocked(&self, source: HostId, destination: HostId, is_blocked: bool) {
-        self.topology.send_modify(|topology| update_set(&mut topology.blocked, (source, destination), is_blocked));
+        self.change_topology([source, destination], |topology| {
+            update_set(&mut topology.blocked, (source, destination), is_blocked)
+        });
     }
 
     pub fn set_silent(&self, host: HostId, is_silent: bool) {
-        self.topology.send_modify(|topology| update_set(&mut topology.silent, host, is_silent));
+        self.change_topology([host], |topology| update_set(&mut topology.silent, host, is_silent));
+    }
+
+    pub fn set_rejected(&self, mut hosts: [HostId; 2], is_rejected: bool) {
+        hosts.sort_unstable();
+        self.change_topology(hosts, |topology| update_set(&mut topology.rejected, hosts, is_rejected));
+    }
+
+    /// Replaces the previous cut. [`Self::heal`] does not end it.
+    pub fn set_cut(&self, cut: Cut) {
+        let hosts = &self.topology.borrow().cut.hosts | &cut.hosts;
+        self.change_topology(hosts, |topology| topology.cut = cut);
     }
 
     pub fn heal(&self) {
-        self.topology.send_modify(|topology| (topology.blocked, topology.silent) = Default::default());
+        let hosts = Vec::from_iter(self.topology.borrow().incarnations.keys().copied());
+        self.change_topology(hosts, |it| (it.blocked, it.silent, it.rejected) = Default::default());
+    }
+
+    /// Returns whether packets have passed both ways between the same two processes ever since `start`.
+    pub fn is_connected_since(&self, [first, second]: [HostId; 2], start: Instant) -> bool {
+        let topology = self.topology.borrow();
+        let is_stable = |host| topology.change_times.get(&host).is_none_or(|time| *time < start);
+        topology.is_open(first, second) && topology.is_open(second, first) && is_stable(first) && is_stable(second)
+    }
+
+    /// Returns the path from the running process of `host` to a service on `remote_host`.
+    pub fn create_link(self: &Arc<Self>, host: HostId, remote_host: HostId) -> Link {
+        let process = Process { host, incarnation: self.topology.borrow().incarnations[&host] };
+        Link { fabric: self.clone(), process, remote_host }
+    }
+
+    /// Fails after a round trip to the firewall if that rejects a connection between the two hosts.
+    async fn check_firewall(&self, source: HostId, destination: HostId) -> io::Result<()> {
+        if !self.topology.borrow().is_rejected(source, destination) {
+            return Ok(());
+        }
+        self.rejection_count.fetch_add(1, Ordering::Relaxed);
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        Err(io::ErrorKind::ConnectionRefused.into())
     }
 
     /// Waits as long as a packet from `source` takes to reach `destination`.
@@ -120,12 +208,19 @@ impl Fabric {
             }
             io::Result::Ok(())
         };
+        let carrying = async {
+            tokio::select! {
+                biased;
+                () = self.wait_until(|topology| !topology.is_running(source) || !topology.is_running(destination)) => {}
+                _ = copying => {}
+            }
+            self.transmit(source.host, destination.host).await;
+        };
         tokio::select! {
             biased;
-            () = self.wait_until(|topology| !topology.is_running(source) || !topology.is_running(destination)) => {}
-            _ = copying => {}
+            () = self.wait_until(|topology| topology.is_rejected(source.host, destination.host)) => {}
+            () = carrying => {}
         }
-        self.transmit(source.host, destination.host).await;
         let _ = output.shutdown().await;
     }
 }
@@ -142,6 +237,39 @@ pub fn format_address(host: HostId, port: u16) -> String {
     format!("host-{host}:{port}")
 }
 
+/// Carries the requests of one process to a service that is not modelled as a byte stream.
+#[derive(Clone)]
+pub struct Link {
+    fabric: Arc<Fabric>,
+    process: Process,
+    remote_host: HostId,
+}
+
+impl std::fmt::Debug for Link {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Link({} to {})", self.process.host, self.remote_host)
+    }
+}
+
+impl Link {
+    /// Runs `handler` once the request has arrived. After a timeout, `handler` may have run.
+    pub async fn call<T>(&self, handler: impl Future<Output = T>) -> io::Result<T> {
+        let Self { fabric, process, remote_host } = self;
+        let exchange = async {
+            fabric.check_firewall(process.host, *remote_host).await?;
+            let is_running = fabric.topology.borrow().is_running(*process);
+            fabric.transmit(process.host, *remote_host).await;
+            if !is_running {
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+            let response = handler.await;
+            fabric.transmit(*remote_host, process.host).await;
+            Ok(response)
+        };
+        tokio::time::timeout(CALL_TIMEOUT, exchange).await?
+    }
+}
+
 struct Sockets {
     fabric: Arc<Fabric>,
     process: Process,
@@ -153,6 +281,7 @@ impl Network for Sockets {
         let Self { fabric, process } = self;
         let host = address.strip_prefix("host-").and_then(|rest| rest.split_once(':')?.0.parse().ok());
         let host = host.ok_or(io::ErrorKind::HostUnreachable)?;
+        fabric.check_firewall(process.host, host).await?;
         fabric.transmit(process.host, host).await;
         fabric.transmit(host, process.host).await;
         let is_running = |process: Process| fabric.topology.borrow().is_running(process);

@@ -8,8 +8,9 @@ use cbb_platform::{Clock, TokioClock};
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use crate::fleet::format_robot_name;
+use crate::investigator::Investigator;
 use crate::site::{OTHER_SITE, SITE};
+use crate::truth::format_robot_name;
 use crate::truth::{Expiry, SharedTruth};
 
 #[derive(Clone)]
@@ -20,6 +21,11 @@ pub struct Operator {
 }
 
 impl Operator {
+    pub fn new(investigator: &Investigator) -> Self {
+        let Investigator { client, truth, true_clock, .. } = investigator.clone();
+        Self { client, truth, true_clock }
+    }
+
     /// Moves robot 0 or 1, retires robot 1 or 2, or archives. The faults can make that fail.
     pub async fn run_random_operation(self, mut random: StdRng) -> Result<(), String> {
         let robot = random.random_range(0..2);

@@ -4,10 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use cbb_format::{ChainId, ChainRange, Hash, Token};
+use cbb_format::{ChainId, ChainRange, Hash, NANOSECONDS_PER_SECOND, Token};
 use parking_lot::Mutex;
 
+use crate::administration::Administration;
 use crate::site::Location;
+
+/// The true time at which each run starts.
+pub const START_TIME: i64 = 1_800_000_000 * NANOSECONDS_PER_SECOND;
+
+pub fn format_robot_name(index: usize) -> String {
+    format!("robot-{index}")
+}
 
 /// An event that a robot recorded.
 pub struct TrueEvent {
@@ -27,7 +35,7 @@ pub struct TrueEvent {
 }
 
 /// A bound on the error of the time that the cluster gives a move or a retirement.
-const CLUSTER_TIME_ERROR_NS: i64 = 200_000_000;
+pub const CLUSTER_TIME_ERROR_NS: i64 = 200_000_000;
 
 /// What retention may delete.
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +69,7 @@ pub struct Truth {
     /// One element per robot after the recovery, and none before.
     pub services: Vec<Service>,
     pub expiry: Option<Expiry>,
+    pub administration: Administration,
     /// The robots whose answers a known issue makes depend on the route. They are still checked against the truth.
     pub route_dependent_robots: BTreeSet<String>,
     pub violations: BTreeSet<String>,
@@ -94,6 +103,22 @@ impl Truth {
     /// Returns whether retention may have deleted the payload of `event`.
     pub fn can_lack_payload(&self, event: &TrueEvent) -> bool {
         self.expiry.is_some_and(|it| event.time < it.cutoff && it.event_type.is_none_or(|it| it == event.event_type))
+            && !self.is_held(event)
+    }
+
+    pub fn is_held(&self, event: &TrueEvent) -> bool {
+        self.is_site_event(event) && self.administration.is_held(&format_robot_name(event.robot), event.time)
+    }
+
+    /// Returns whether every copy of the acknowledged `event` can be on disks that a request at `asked_at` does not read.
+    pub fn is_stranded(&self, event: &TrueEvent, asked_at: i64) -> bool {
+        let mut disasters = self.administration.iter_open_disasters(asked_at);
+        event.saved_at.is_some_and(|time| disasters.any(|disaster| time >= disaster.stranded_since))
+    }
+
+    /// Returns whether `robot` has left a history behind, whose end it never uploaded.
+    pub fn has_abandoned_history(&self, robot: usize) -> bool {
+        self.restored_robots.contains(&robot) || self.administration.replaced_robots.contains(&robot)
     }
 
     /// Returns whether retention may have deleted all of `event`.

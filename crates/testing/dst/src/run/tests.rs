@@ -1,8 +1,14 @@
 //! Schedules that the random faults do not produce.
 
+use cbb_control_state::Command;
 use cbb_evidence::Reason;
+use rand::rngs::StdRng;
 
 use super::*;
+use crate::cluster::Server;
+use crate::faults::World;
+use crate::investigator::Route;
+use crate::machine::Machine;
 
 const MOVE_DURATION: Duration = Duration::from_secs(2);
 /// Longer than a move of the shard, and shorter than the timeouts of a query.
@@ -35,7 +41,7 @@ async fn delay_links(source: &Server, destinations: &[Server]) {
 
 #[test]
 fn query_outlasts_more_shard_moves_than_it_has_attempts() {
-    let outcome = run_schedule(0, Variant::default(), async |simulation| {
+    let outcome = run_schedule(0, Variant::default(), Setup::default(), async |simulation| {
         let Simulation { world: World { servers, .. }, investigator, random, .. } = simulation;
         assert!(servers.len() >= 5, "the seed has too few nodes to move a shard");
         tokio::time::sleep(ANCHORING_DURATION).await;

@@ -35,7 +35,7 @@ fn keeps_every_promise_in_extended_seeds_10_to_24() {
         "robot shutdowns",
     ];
     for seed in 10..25 {
-        let outcome = run_variant(seed, Variant { is_extended: true, defect: None });
+        let outcome = run_variant(seed, Variant { is_extended: true, ..Variant::default() });
         assert_eq!(outcome.describe_failure(), None);
         assert!(outcome.counts["explanations"] > 0, "seed {seed} explained nothing");
         missing_counters.retain(|name| outcome.counts.get(name).is_none_or(|count| *count == 0));
@@ -62,6 +62,7 @@ fn finds_each_injected_defect() {
         (Defect::FalseElsewhere, "P4:", "called elsewhere"),
         (Defect::DamagedBundle, "P6:", "does not verify"),
         (Defect::UncheckedChange, "P6:", "verifies with a change"),
+        (Defect::MissingAuditEntries, "audit:", "is in no entry"),
     ];
     for (defect, promise, cause) in cases {
         let violations = run_variant(0, Variant { defect: Some(defect), ..Variant::default() }).violations;
@@ -74,7 +75,7 @@ fn finds_each_injected_defect() {
 fn finds_a_search_that_lacks_matches() {
     for (defect, cause) in [(Defect::ShortSearch, "is missing"), (Defect::ZeroCount, "count=")] {
         // A run owes no match if its faults leave every searched robot incomplete.
-        let variant = Variant { is_extended: true, defect: Some(defect) };
+        let variant = Variant { is_extended: true, defect: Some(defect), ..Variant::default() };
         let mut violations = (0..10).flat_map(|seed| run_variant(seed, variant).violations);
         assert!(violations.any(|it| it.starts_with("search:") && it.contains(cause)), "no seed found {defect:?}");
     }
@@ -84,7 +85,7 @@ fn finds_a_search_that_lacks_matches() {
 fn equal_seeds_give_equal_traces() {
     let outcome = run_seed(100);
     assert_eq!(outcome, run_seed(100));
-    let variant = Variant { is_extended: true, defect: None };
+    let variant = Variant { is_extended: true, ..Variant::default() };
     assert_eq!(run_variant(100, variant), run_variant(100, variant));
     assert_ne!(outcome.trace_digest, run_seed(101).trace_digest);
 }

@@ -1,0 +1,130 @@
+//! Checks that an answer obeys the confirmed enrolments, revocations and retention passes, and hides no stranded event.
+
+use cbb_evidence::Reason;
+
+use crate::administration::ActKind;
+use crate::checks::{AnswerCheck, Positions, accepts_name, describe_event};
+use crate::truth::format_robot_name;
+use crate::truth::{CLUSTER_TIME_ERROR_NS, TrueEvent};
+
+impl AnswerCheck<'_> {
+    pub fn check_acts(&self, positions: &Positions) -> Result<(), String> {
+        self.check_stranded_events(positions)?;
+        self.check_revocations(positions)?;
+        self.check_expiry(positions)
+    }
+
+    /// Returns whether the answering node must know every confirmed act. An accepted gap leaves the registry of its
+    /// period unconfirmed, which excuses nothing once the disks are imported.
+    fn is_registry_current(&self) -> bool {
+        self.listing.summary.registry_confirmed
+            || self.truth.administration.repaired_at.is_some_and(|it| it <= self.asked_at)
+    }
+
+    /// Returns whether the answer need not name `robot` at all.
+    pub fn can_omit_robot(&self, robot: usize) -> bool {
+        let (administration, end) = (&self.truth.administration, *self.question.window.end());
+        let is_binding = |act| !administration.can_be_unknown(act, self.asked_at);
+        let mut enrollments = administration.iter_enrollments(robot).filter(|act| is_binding(act));
+        administration.late_robots.contains(&robot)
+            && !(self.is_registry_current()
+                && enrollments.any(|act| act.is_confirmed_before(end.min(self.asked_at) - CLUSTER_TIME_ERROR_NS)))
+    }
+
+    /// Returns whether the answering node can lack the enrolment of the chain of `event`.
+    pub fn can_lack_chain(&self, event: &TrueEvent) -> bool {
+        let administration = &self.truth.administration;
+        administration.iter_enrollments(event.robot).any(|act| {
+            matches!(act.kind, ActKind::Enrollment { chain, .. } if chain == event.token.chain)
+                && (administration.can_be_unknown(act, self.asked_at)
+                    || (administration.can_be_lost(act, self.asked_at) && !self.is_registry_current()))
+        })
+    }
+
+    /// P1: an answer that lacks an event of an abandoned disk has an unconfirmed registry, or names a span with the event.
+    fn check_stranded_events(&self, positions: &Positions) -> Result<(), String> {
+        let (truth, summary, selection) = (self.truth, &self.listing.summary, &self.question.request.selection);
+        let administration = &truth.administration;
+        let is_declared = administration.iter_open_disasters(self.asked_at).all(|disaster| disaster.is_declared);
+        let is_owed = |event: &TrueEvent, name: &String| {
+            // A robot that is rolled back with the disks continues a chain from which nothing is missing.
+            let is_branch_unknown = !is_declared && truth.restored_robots.contains(&event.robot);
+            let has_area = !selection.zones.is_empty() || selection.near.is_some();
+            truth.is_site_event(event)
+                && !truth.can_lack_header(event)
+                && !self.can_lack_chain(event)
+                && !is_branch_unknown
+                && accepts_name(&selection.robots, name)
+                && accepts_name(&selection.types, event.event_type)
+                && (!has_area || summary.selected.contains(name))
+        };
+        let stranded_events = self.iter_window().filter(|(index, event)| {
+            summary.registry_confirmed
+                && positions[*index].is_none()
+                && event.saved_at.is_some_and(|time| time < self.asked_at)
+                && truth.is_stranded(event, self.asked_at)
+        });
+        for (_, event) in stranded_events {
+            let name = format_robot_name(event.robot);
+            let spans = Vec::from_iter(summary.incomplete.iter().filter(|span| span.robot == name));
+            let is_named = spans.iter().any(|span| {
+                (span.from..=span.to).contains(&event.time)
+                    && (!is_declared || matches!(span.reason, Reason::ReplicasUnavailable | Reason::RecorderLoss))
+            });
+            if !is_named && is_owed(event, &name) {
+                return Err(format!("P1: the stranded {} is missing; spans={spans:?}", describe_event(event)));
+            }
+        }
+        Ok(())
+    }
+
+    /// An event from after a confirmed revocation of its key is marked, and one that was saved before the request is not.
+    fn check_revocations(&self, positions: &Positions) -> Result<(), String> {
+        let administration = &self.truth.administration;
+        let listed = self
+            .truth
+            .events
+            .iter()
+            .zip(positions)
+            .filter_map(|(event, position)| Some((event, self.listing.events[(*position)?].is_after_revocation)));
+        for (event, is_marked) in listed {
+            // An enrolment revokes the keys of the robot's other directories.
+            let mut revocations = administration.acts.iter().filter(|act| match act.kind {
+                ActKind::KeyRevocation { robot, .. } => robot == event.robot,
+                ActKind::Enrollment { robot, chain, .. } => robot == event.robot && chain != event.token.chain,
+                _ => false,
+            });
+            let is_later = |time| event.saved_at.is_none_or(|saved_at| saved_at > time - CLUSTER_TIME_ERROR_NS);
+            if is_marked && !revocations.clone().any(|act| is_later(act.requested_at)) {
+                return Err(format!("revocation: {} is marked, and was saved before it", describe_event(event)));
+            }
+            let is_revoked = revocations.any(|act| {
+                matches!(act.kind, ActKind::KeyRevocation { chain, .. } if chain == event.token.chain)
+                    && act.is_confirmed_before(event.time.min(self.asked_at))
+                    && !administration.can_be_unknown(act, self.asked_at)
+            });
+            if is_revoked && !is_marked && self.is_registry_current() {
+                return Err(format!("revocation: {} is not marked, and its key was revoked", describe_event(event)));
+            }
+        }
+        Ok(())
+    }
+
+    /// No payload that has expired is served. A node with an unconfirmed registry applies the expiries that it knows.
+    fn check_expiry(&self, positions: &Positions) -> Result<(), String> {
+        let administration = &self.truth.administration;
+        let can_be_lost = |known_at: i64| {
+            let mut disasters = administration.iter_open_disasters(self.asked_at);
+            disasters.any(|it| known_at >= it.lost_since && administration.iter_passes().any(|pass| it.can_lose(pass)))
+        };
+        let revived = administration.expired_events.iter().find(|(index, known_at)| {
+            positions[**index].is_some_and(|position| self.listing.events[position].payload.is_some())
+                && **known_at < self.asked_at
+                && self.is_registry_current()
+                && !can_be_lost(**known_at)
+        });
+        revived.map_or(Ok(()), |(index, _)| {
+            Err(format!("retention: the expired {} has its payload", describe_event(&self.truth.events[*index])))
+        })
+    }
+}

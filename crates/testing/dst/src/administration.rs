@@ -1,0 +1,145 @@
+//! What the administrator did and was told in a run, and which disasters struck. It is a part of the truth.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use cbb_api::Secret;
+use cbb_format::{ChainId, KeyId};
+
+#[derive(Clone, Debug)]
+pub enum ActKind {
+    Enrollment {
+        robot: usize,
+        key: KeyId,
+        chain: ChainId,
+    },
+    KeyRevocation {
+        robot: usize,
+        key: KeyId,
+        chain: ChainId,
+    },
+    TokenRevocation {
+        id: String,
+        token: Secret,
+    },
+    /// The reply named `expired_robots` as those of which a part had expired before.
+    Hold {
+        window: RangeInclusive<i64>,
+        expired_robots: BTreeSet<String>,
+    },
+    RetentionPass,
+}
+
+/// A request that changes what the cluster accepts, keeps or serves.
+#[derive(Clone, Debug)]
+pub struct Act {
+    pub kind: ActKind,
+    pub requested_at: i64,
+    /// When the success was reported. An act without it can still take effect at any later time.
+    pub confirmed_at: Option<i64>,
+}
+
+impl Act {
+    pub fn is_confirmed_before(&self, time: i64) -> bool {
+        self.confirmed_at.is_some_and(|confirmed_at| confirmed_at < time)
+    }
+}
+
+/// A fault after which acknowledged events or confirmed acts are only on disks that the cluster does not read.
+#[derive(Clone, Debug, Default)]
+pub struct Disaster {
+    pub started_at: i64,
+    /// Events that were acknowledged from this time on can be on those disks alone.
+    pub stranded_since: i64,
+    /// Acts that were confirmed from this time on, and requested before `started_at`, can be on those disks alone.
+    pub lost_since: i64,
+    /// Whether the operator has declared the disks lost, so that the cluster knows whose events it lacks.
+    pub is_declared: bool,
+    /// Whether most voters returned to earlier disks in a cluster without an archive. No node can then tell the
+    /// rollback from an outage, until it reaches a witness or a robot that saw the later state.
+    pub is_undetectable: bool,
+    /// When the cluster first listed a gap after `started_at`.
+    pub reported_at: Option<i64>,
+    /// When the operator first asked to accept that gap, and so to continue without the lost acts.
+    pub accepted_at: Option<i64>,
+}
+
+impl Disaster {
+    pub fn can_lose(&self, act: &Act) -> bool {
+        act.requested_at <= self.started_at && act.confirmed_at.is_none_or(|time| time >= self.lost_since)
+    }
+}
+
+/// A request that a node has answered, and so must have audited.
+#[derive(Debug)]
+pub struct AnsweredRequest {
+    pub action: &'static str,
+    /// Texts that only this request has in its details.
+    pub markers: Vec<String>,
+    /// `None` if the client can have failed over.
+    pub node: Option<String>,
+    pub period: RangeInclusive<i64>,
+}
+
+#[derive(Default)]
+pub struct Administration {
+    pub acts: Vec<Act>,
+    pub disasters: Vec<Disaster>,
+    /// When the cluster was healthy again: it had every abandoned disk, and the records of every returning node.
+    pub repaired_at: Option<i64>,
+    /// The robots that the cluster does not have from its start.
+    pub late_robots: BTreeSet<usize>,
+    /// The robots whose directory was replaced or given up, with the events that it had not uploaded.
+    pub replaced_robots: BTreeSet<usize>,
+    /// For the index of each event that must stay expired, when that was known.
+    pub expired_events: BTreeMap<usize, i64>,
+    pub answered_requests: Vec<AnsweredRequest>,
+}
+
+impl Administration {
+    /// Returns the disasters whose disks can be missing from a request that started at `asked_at`.
+    pub fn iter_open_disasters(&self, asked_at: i64) -> impl Iterator<Item = &Disaster> + Clone {
+        self.disasters.iter().filter(move |_| self.repaired_at.is_none_or(|time| asked_at < time))
+    }
+
+    /// Returns whether a request at `asked_at` can find a confirmed registry without `act`: after a rollback that no
+    /// node could detect yet, or after the operator has accepted the gap.
+    pub fn can_be_unknown(&self, act: &Act, asked_at: i64) -> bool {
+        self.iter_open_disasters(asked_at).filter(|disaster| disaster.can_lose(act)).any(|disaster| {
+            disaster.accepted_at.is_some()
+                || (disaster.is_undetectable && disaster.reported_at.is_none_or(|time| asked_at < time))
+        })
+    }
+
+    pub fn is_revoked(&self, robot: usize) -> bool {
+        self.acts.iter().any(|act| matches!(act.kind, ActKind::KeyRevocation { robot: it, .. } if it == robot))
+    }
+
+    pub fn iter_enrollments(&self, robot: usize) -> impl Iterator<Item = &Act> + Clone {
+        self.acts.iter().filter(move |act| matches!(act.kind, ActKind::Enrollment { robot: it, .. } if it == robot))
+    }
+
+    pub fn iter_passes(&self) -> impl Iterator<Item = &Act> {
+        self.acts.iter().filter(|act| matches!(act.kind, ActKind::RetentionPass))
+    }
+
+    /// Returns whether a confirmed hold obliges the cluster to keep an event of the robot `name` at `time`.
+    pub fn is_held(&self, name: &str, time: i64) -> bool {
+        self.acts.iter().any(|hold| {
+            let (ActKind::Hold { window, expired_robots }, Some(confirmed_at)) = (&hold.kind, hold.confirmed_at) else {
+                return false;
+            };
+            // One of the two acts was made in a history that lacked the other.
+            let is_unrelated = |pass: &Act| match pass.requested_at < confirmed_at {
+                true => self.can_be_lost(pass, hold.requested_at),
+                false => self.can_be_unknown(hold, pass.requested_at),
+            };
+            window.contains(&time) && !expired_robots.contains(name) && !self.iter_passes().any(is_unrelated)
+        })
+    }
+
+    /// Returns whether the cluster's history can lack `act` at `time`, with or without a reported gap.
+    pub fn can_be_lost(&self, act: &Act, time: i64) -> bool {
+        self.iter_open_disasters(time).any(|disaster| disaster.can_lose(act))
+    }
+}
