@@ -1,10 +1,17 @@
 //! A quick, fixed set of seeds.
 
-use cbb_dst::{Defect, Variant, run_seed, run_variant};
+use cbb_dst::{Defect, Outcome, Variant, run_seed, run_variant};
+
+/// Returns the outcome of each of `runs`, which run side by side.
+fn run_in_parallel(runs: impl IntoIterator<Item = (u64, Variant)>) -> Vec<Outcome> {
+    let start_run = |(seed, variant)| std::thread::spawn(move || run_variant(seed, variant));
+    let threads = Vec::from_iter(runs.into_iter().map(start_run));
+    threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+}
 
 fn check_seeds(seeds: std::ops::Range<u64>) {
-    for seed in seeds {
-        let outcome = run_seed(seed);
+    for outcome in run_in_parallel(seeds.map(|seed| (seed, Variant::default()))) {
+        let seed = outcome.seed;
         assert_eq!(outcome.describe_failure(), None);
         assert!(outcome.counts["events checked"] > 0, "seed {seed} checked nothing");
         assert_eq!(outcome.counts.get("leaked runs"), None, "seed {seed} did not free its nodes");
@@ -34,8 +41,8 @@ fn keeps_every_promise_in_extended_seeds_10_to_24() {
         "robot overflows",
         "robot shutdowns",
     ];
-    for seed in 10..25 {
-        let outcome = run_variant(seed, Variant { is_extended: true, ..Variant::default() });
+    for outcome in run_in_parallel((10..25).map(|seed| (seed, Variant { is_extended: true, ..Variant::default() }))) {
+        let seed = outcome.seed;
         assert_eq!(outcome.describe_failure(), None);
         assert!(outcome.counts["explanations"] > 0, "seed {seed} explained nothing");
         missing_counters.retain(|name| outcome.counts.get(name).is_none_or(|count| *count == 0));
