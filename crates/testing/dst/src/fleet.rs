@@ -139,12 +139,9 @@ impl SimulatedRobot {
         match OfflineRobot::open(self.machine.start_process(), Path::new(DIRECTORY)) {
             Ok(offline) => {
                 let robot = self.running.insert(offline.start(self.observer.clone()));
-                // The last entry is the boot entry, which replaces the first one that was lost.
-                self.observer.truth.lock().truncate_chain(
-                    self.index,
-                    robot.get_chain(),
-                    robot.get_status().last_sequence,
-                );
+                // The boot entry replaces the first entry that was lost. Only the list of sources follows it.
+                let boot_sequence = robot.get_status().last_sequence - 1;
+                self.observer.truth.lock().truncate_chain(self.index, robot.get_chain(), boot_sequence);
             }
             Err(error) => drop(
                 self.observer.truth.lock().violations.insert(format!("robot {} did not boot: {error}", self.index)),
