@@ -22,6 +22,7 @@ import math
 import re
 import struct
 import sys
+import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
@@ -1930,6 +1931,31 @@ def measure_polygon_overlap(outer: Polygon, inner: Polygon) -> int:
     return WHOLE if faces == {True} else DISJOINT if faces == {False} else PARTIAL
 
 
+SPACES = re.compile(
+    "[\t-\r \x85\xa0\xad\u1680\u2000-\u200f\u2028\u2029\u202f\u205f\u2060\u3000\ufeff]"
+)
+MAX_DEGENERATE_EXTENT_MM = 100
+
+
+def normalize_zone_name(name: str) -> str:
+    return unicodedata.normalize("NFKC", SPACES.sub("", name))
+
+
+def measure_extent_mm(polygon: Polygon) -> int:
+    points = [point for ring in polygon for point in ring]
+    return max(max(p[axis] for p in points) - min(p[axis] for p in points) for axis in (0, 1))
+
+
+def normalize_zone_map(zone_map: ZoneMap) -> ZoneMap:
+    """Return the map with normalized names, or without zones if it is degenerate."""
+    normalized: ZoneMap = {}
+    extents = (measure_extent_mm(p) for polygons in zone_map.values() for p in polygons)
+    if any(extent > MAX_DEGENERATE_EXTENT_MM for extent in extents):
+        for name, polygons in zone_map.items():
+            normalized.setdefault(normalize_zone_name(name), []).extend(polygons)
+    return normalized
+
+
 @dataclass
 class Region:
     """The selection's zones, or its disc."""
@@ -1937,6 +1963,7 @@ class Region:
     zones: list[str]
     disc: Disc | None
     maps: list[ZoneMap]
+    normalize_name: Callable[[str], str]
 
     def list_polygons(self, maps: list[ZoneMap]) -> list[Polygon]:
         return [polygon for m in maps for zone in self.zones for polygon in m.get(zone, [])]
@@ -1945,6 +1972,7 @@ class Region:
         return bool(self.disc or self.list_polygons(self.maps))
 
     def can_poses_exclude(self, zone: str) -> bool:
+        zone = self.normalize_name(zone)
         return bool(zone) or all(m.get(listed) for m in self.maps for listed in self.zones)
 
     def meets_line(self, line: Line) -> bool:
@@ -1962,6 +1990,7 @@ class Region:
         return any(does_box_meet_polygon(box, p) for p in self.list_polygons(self.maps))
 
     def measure_zone(self, zone: str) -> int:
+        zone = self.normalize_name(zone)
         if zone in self.zones:
             return WHOLE
         return max(self.measure_zone_by_map(zone, zone_map) for zone_map in self.maps)
@@ -1993,8 +2022,12 @@ class Region:
 
 def locate_in_area(header: Header, locate: Callable[[Region], int]) -> int:
     selection, maps = header.selection, header.maps or [{}]
-    regions = [Region(selection.zones, None, maps)] if selection.zones else []
-    regions += [Region([], selection.near, maps)] if selection.near else []
+    normalize_name: Callable[[str], str] = str
+    if header.version >= 4:
+        normalize_name, maps = normalize_zone_name, list(map(normalize_zone_map, maps))
+    zones = list(map(normalize_name, selection.zones))
+    regions = [Region(zones, None, maps, normalize_name)] if zones else []
+    regions += [Region([], selection.near, maps, normalize_name)] if selection.near else []
     return min(map(locate, regions), default=INSIDE)
 
 

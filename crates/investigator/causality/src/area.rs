@@ -1,42 +1,14 @@
 //! The spatial condition of a selection, and how the zones of a site's map relate to it.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use cbb_format::{BoundingBox, NameHash, Pose, Summary};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{Line, Overlap, can_box_meet};
-use crate::{Circle, Polygon};
-
-/// One version of a site's map: the polygons of each zone that it draws.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ZoneMap(pub BTreeMap<String, Vec<Polygon>>);
-
-impl ZoneMap {
-    /// Returns the bytes whose digest the transparency log holds.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        let put_count = |bytes: &mut Vec<u8>, count: usize| bytes.extend((count as u64).to_le_bytes());
-        for (name, polygons) in &self.0 {
-            put_count(&mut bytes, name.len());
-            bytes.extend(name.as_bytes());
-            put_count(&mut bytes, polygons.len());
-            for polygon in polygons {
-                put_count(&mut bytes, polygon.rings.len());
-                for ring in &polygon.rings {
-                    put_count(&mut bytes, ring.len());
-                    bytes.extend(ring.iter().flatten().flat_map(|value| value.to_le_bytes()));
-                }
-            }
-        }
-        bytes
-    }
-
-    fn get_polygons(&self, zone: &str) -> &[Polygon] {
-        self.0.get(zone).map_or(&[], Vec::as_slice)
-    }
-}
+use crate::{Circle, Polygon, ZoneMap, normalize_zone_name};
 
 /// The spatial condition of a selection. A robot must meet each part that is set.
 #[derive(Clone, Copy, Debug)]
@@ -47,24 +19,29 @@ pub struct Area<'a> {
     pub circle: Option<Circle>,
     /// The maps of the window. A robot is outside only if it is by each of them.
     pub maps: &'a [Arc<ZoneMap>],
+    /// Whether names and maps are normalized. Only bundles before version 4 take them as they are.
+    pub is_normalized: bool,
 }
 
 impl<'a> Area<'a> {
     /// Returns the parts that are set: the zones, then the disc.
     pub fn list_regions(&self) -> Vec<Region<'a>> {
-        static EMPTY_MAP: ZoneMap = ZoneMap(BTreeMap::new());
-        let maps: Vec<&ZoneMap> = self.maps.iter().map(Arc::as_ref).collect();
-        let maps = if maps.is_empty() { vec![&EMPTY_MAP] } else { maps };
-        let list_polygons = |map: &'a ZoneMap| Vec::from_iter(self.zones.iter().flat_map(|it| map.get_polygons(it)));
-        let zones = (!self.zones.is_empty()).then(|| Region {
-            zones: self.zones,
+        static EMPTY_MAP: ZoneMap = ZoneMap::new(BTreeMap::new());
+        let maps = self.maps.iter().map(|map| if self.is_normalized { map.get_normalized() } else { map });
+        let maps = if self.maps.is_empty() { vec![&EMPTY_MAP] } else { maps.collect() };
+        let names = Vec::from_iter(self.zones.iter().map(|zone| self.normalize_name(zone)));
+        let list_polygons = |map: &'a ZoneMap| Vec::from_iter(names.iter().flat_map(|name| map.get_polygons(name)));
+        let zones = (!names.is_empty()).then(|| Region {
+            area: *self,
+            zones: names.clone(),
             circle: None,
             maps: maps.iter().map(|&map| (map, list_polygons(map))).collect(),
-            is_drawn: maps.iter().all(|map| self.zones.iter().all(|zone| !map.get_polygons(zone).is_empty())),
+            is_drawn: maps.iter().all(|map| names.iter().all(|name| !map.get_polygons(name).is_empty())),
             cache: OverlapCache::default(),
         });
         let disc = self.circle.map(|circle| Region {
-            zones: &[],
+            area: *self,
+            zones: Vec::new(),
             circle: Some(circle),
             maps: maps.iter().map(|&map| (map, Vec::new())).collect(),
             is_drawn: true,
@@ -72,12 +49,23 @@ impl<'a> Area<'a> {
         });
         zones.into_iter().chain(disc).collect()
     }
+
+    fn normalize_name<'b>(&self, zone: &'b str) -> Cow<'b, str> {
+        if self.is_normalized { normalize_zone_name(zone) } else { zone.into() }
+    }
+
+    /// Returns the selected and the drawn zones, as they are spelled there.
+    fn iter_names(&self) -> impl Iterator<Item = &'a str> + use<'a> {
+        self.zones.iter().chain(self.maps.iter().flat_map(|map| map.get_zones().keys())).map(String::as_str)
+    }
 }
 
 /// One part of an [`Area`]: its zones, or its disc.
 #[derive(Clone, Debug)]
 pub struct Region<'a> {
-    zones: &'a [String],
+    area: Area<'a>,
+    /// The results of [`Area::normalize_name`], as are the names in `maps`.
+    zones: Vec<Cow<'a, str>>,
     circle: Option<Circle>,
     /// Each map, with its polygons of `zones`.
     maps: Vec<(&'a ZoneMap, Vec<&'a Polygon>)>,
@@ -103,22 +91,33 @@ impl Region<'_> {
 
     /// Returns the condition on single events.
     pub fn to_event_region(&self) -> EventRegion {
-        let drawn = self.maps.iter().flat_map(|(map, _)| map.0.keys());
-        let zones = self.zones.iter().chain(drawn).filter(|zone| self.contains_zone(zone));
-        let zones = BTreeMap::from_iter(zones.map(|zone| (zone.clone(), NameHash::new(zone))));
-        EventRegion { zones, circle: self.circle, polygons: self.iter_polygons().cloned().collect() }
+        self.create_event_region(|zone| self.contains_zone(zone), &BTreeSet::new())
     }
 
     /// Like [`Self::to_event_region`], with the zones that only several of the region's polygons cover together.
     /// A verdict on a robot leaves those to its poses, but an event without a pose has only its zone.
-    pub fn to_search_region(&self) -> EventRegion {
-        let mut region = self.to_event_region();
-        for (map, selected) in self.maps.iter().filter(|(_, selected)| selected.len() > 1) {
-            let is_covered = |all: &[Polygon]| !all.is_empty() && all.iter().all(|it| it.is_covered_by(selected));
-            let zones = map.0.iter().filter(|(_, polygons)| is_covered(polygons));
-            region.zones.extend(zones.map(|(zone, _)| (zone.clone(), NameHash::new(zone))));
+    ///
+    /// `known_names` are names that events are known to have. With those, an index can skip more blocks.
+    pub fn to_search_region(&self, known_names: &BTreeSet<String>) -> EventRegion {
+        let is_covered = |zone: &str| {
+            self.maps.iter().filter(|(_, selected)| selected.len() > 1).any(|(map, selected)| {
+                let polygons = map.get_polygons(zone);
+                !polygons.is_empty() && polygons.iter().all(|polygon| polygon.is_covered_by(selected))
+            })
+        };
+        self.create_event_region(|zone| self.contains_zone(zone) || is_covered(zone), known_names)
+    }
+
+    /// `is_inside` takes a normalized name.
+    fn create_event_region(&self, is_inside: impl Fn(&str) -> bool, known_names: &BTreeSet<String>) -> EventRegion {
+        let names = BTreeSet::from_iter(self.area.iter_names().map(|name| self.area.normalize_name(name)));
+        let zones = BTreeSet::from_iter(names.into_iter().filter(|name| is_inside(name)).map(Cow::into_owned));
+        let mut known_hashes = BTreeMap::new();
+        for name in self.area.iter_names().chain(known_names.iter().map(String::as_str)).chain([""]) {
+            *known_hashes.entry(NameHash::new(name)).or_default() |= zones.contains(&*self.area.normalize_name(name));
         }
-        region
+        let (is_normalized, polygons) = (self.area.is_normalized, self.iter_polygons().cloned().collect());
+        EventRegion { zones, is_normalized, known_hashes, circle: self.circle, polygons }
     }
 
     /// Returns whether any point of `bounds` is in the region.
@@ -146,10 +145,10 @@ impl Region<'_> {
     /// Returns whether poses can show that a robot which names `zone` is outside. A selected zone that
     /// the map lacks has only its name, so only another name excludes it.
     pub(crate) fn can_poses_exclude(&self, zone: &str) -> bool {
-        self.is_drawn || !zone.is_empty()
+        self.is_drawn || !self.area.normalize_name(zone).is_empty()
     }
 
-    /// Returns whether [`Self::measure_zone`] is [`Overlap::Whole`], which is cheap to refute.
+    /// Returns whether the overlap of the normalized `zone` is [`Overlap::Whole`], which is cheap to refute.
     fn contains_zone(&self, zone: &str) -> bool {
         let is_inside_by_map = |(map, selected): &(&ZoneMap, Vec<&Polygon>)| {
             let is_inside = |polygon: &Polygon| {
@@ -169,13 +168,14 @@ impl Region<'_> {
 
     /// Returns how much of `zone` is in the region.
     pub(crate) fn measure_zone(&self, zone: &str) -> Overlap {
+        let zone = &*self.area.normalize_name(zone);
         let lock_overlaps = || self.cache.overlaps.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(&overlap) = lock_overlaps().get(zone) {
             return overlap;
         }
         let overlap = self.compute_overlap(zone);
         // The names that robots can report are unbounded.
-        if self.maps.iter().any(|(map, _)| map.0.contains_key(zone)) {
+        if self.maps.iter().any(|(map, _)| map.get_zones().contains_key(zone)) {
             lock_overlaps().insert(zone.to_owned(), overlap);
         }
         overlap
@@ -198,11 +198,13 @@ impl Region<'_> {
         self.maps.iter().map(measure_by_map).max().unwrap_or(Overlap::Unknown)
     }
 
-    /// Returns the largest overlap among the zones of `summary`.
+    /// Returns the largest overlap among the zones of `summary`, for planning what to read.
+    ///
+    /// A summary has the hashes of names as they were recorded, so another spelling of a selected zone counts as an
+    /// unknown zone here. No absence may rest on this result alone: seals and entries have the names.
     pub(crate) fn measure_zones(&self, summary: &Summary) -> Overlap {
         let list_names = || {
-            let drawn = self.maps.iter().flat_map(|(map, _)| map.0.keys());
-            let names = self.zones.iter().chain(drawn).map(String::as_str).chain([""]);
+            let names = self.area.iter_names().chain([""]);
             let mut names = Vec::from_iter(names.map(|name| (NameHash::new(name), name.to_owned())));
             names.sort_unstable();
             names
@@ -231,8 +233,11 @@ impl Region<'_> {
 /// A [`Region`] as a condition on single events.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EventRegion {
-    /// The zones that are wholly inside.
-    zones: BTreeMap<String, NameHash>,
+    /// The zones that are wholly inside, by their normalized names if `is_normalized`.
+    zones: BTreeSet<String>,
+    is_normalized: bool,
+    /// For the hash of each known spelling: whether a zone with that hash is inside.
+    known_hashes: BTreeMap<NameHash, bool>,
     circle: Option<Circle>,
     polygons: Vec<Polygon>,
 }
@@ -240,7 +245,7 @@ pub struct EventRegion {
 impl EventRegion {
     /// Returns whether an event's own `zone` or `pose` is inside.
     pub fn contains_event(&self, zone: &str, pose: Option<Pose>) -> bool {
-        self.zones.contains_key(zone) || pose.is_some_and(|pose| self.meets_box(pose.into()))
+        self.contains_zone(zone) || pose.is_some_and(|pose| self.meets_box(pose.into()))
     }
 
     /// Returns whether an entry in the window with `zone` and `pose` makes its robot's presence `inside`.
@@ -248,13 +253,24 @@ impl EventRegion {
         let meets_line = |line| {
             self.circle.is_some_and(|it| it.meets_line(line)) || self.polygons.iter().any(|it| it.meets_line(line))
         };
-        self.zones.contains_key(zone) || pose.is_some_and(|pose| meets_line([pose.get_position_mm(); 2]))
+        self.contains_zone(zone) || pose.is_some_and(|pose| meets_line([pose.get_position_mm(); 2]))
     }
 
-    /// Returns whether an entry of `summary` can be inside.
+    /// Returns whether an entry of `summary` can be inside. A zone with an unknown hash can be another spelling
+    /// of a zone that is inside.
     pub fn can_contain_events(&self, summary: &Summary) -> bool {
-        self.zones.values().any(|hash| summary.zones.contains(hash))
-            || summary.bounds.is_some_and(|it| self.meets_box(it))
+        let has_unknown_zone = || summary.zones.iter().any(|hash| !self.known_hashes.contains_key(hash));
+        self.is_indicated_by(summary) || (!self.zones.is_empty() && has_unknown_zone())
+    }
+
+    /// Returns whether `summary` has a known spelling of a zone that is inside, or poses that can be inside.
+    pub fn is_indicated_by(&self, summary: &Summary) -> bool {
+        summary.zones.iter().any(|hash| self.known_hashes.get(hash) == Some(&true))
+            || summary.bounds.is_some_and(|bounds| self.meets_box(bounds))
+    }
+
+    fn contains_zone(&self, zone: &str) -> bool {
+        self.zones.contains(zone) || (self.is_normalized && self.zones.contains(&*normalize_zone_name(zone)))
     }
 
     fn meets_box(&self, bounds: BoundingBox) -> bool {

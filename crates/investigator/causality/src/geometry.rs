@@ -116,6 +116,12 @@ impl From<Polygon> for Vec<Vec<Point>> {
 }
 
 impl Polygon {
+    /// Returns the longer side of its bounding box.
+    pub(crate) fn get_extent_mm(&self) -> i64 {
+        let [[left, bottom], [right, top]] = self.diagonal;
+        (right - left).max(top - bottom)
+    }
+
     pub(crate) fn meets_line(&self, line: Line) -> bool {
         do_boxes_meet(self.diagonal, line)
             && (self.iter_edges().any(|edge| do_lines_meet(edge, line)) || self.encloses(line[0]))

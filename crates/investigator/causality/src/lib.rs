@@ -22,8 +22,10 @@ mod relation;
 mod sources;
 mod tournament;
 mod watermark;
+mod zone_map;
+mod zone_name;
 
-pub use area::{Area, EventRegion, OverlapCache, Region, ZoneMap};
+pub use area::{Area, EventRegion, OverlapCache, Region};
 pub use clock::{
     Anchor, AnomalyCause, ChainStart, ClockAnomaly, ClockPolicy, RECEIPT_DELAY_NS, Timeline, estimate_times,
 };
@@ -48,3 +50,5 @@ pub use presence_plan::{PoseNeighbours, PresencePlanner};
 pub use relation::{EdgeKind, PathStep, Relation, RelationKind, relate, visit_ancestors};
 pub use sources::list_window_sources;
 pub use watermark::SettledTimes;
+pub use zone_map::ZoneMap;
+pub use zone_name::normalize_zone_name;

@@ -67,7 +67,10 @@ pub struct EvidenceHeader {
 impl EvidenceHeader {
     /// Returns the selection's spatial condition.
     pub fn get_area(&self) -> Area<'_> {
-        Area { zones: &self.selection.zones, circle: self.selection.near, maps: &self.maps }
+        // Evidence that was gathered without an area has the entries of every robot, whatever its version.
+        let is_added = self.gathered_selection.as_ref().is_some_and(|it| it.zones.is_empty() && it.near.is_none());
+        let is_normalized = self.version >= BundleVersion::V4 || is_added;
+        Area { zones: &self.selection.zones, circle: self.selection.near, maps: &self.maps, is_normalized }
     }
 }
 

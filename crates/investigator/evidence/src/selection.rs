@@ -135,15 +135,17 @@ impl Selection {
 impl Answer {
     /// Checks that the evidence names each of `zones`. Every robot would be outside a mistyped one.
     pub fn check_zone_names(&self, zones: &[String]) -> Result<(), SelectionError> {
-        let has_zone = |robot: &DecodedRobot, zone: &str| {
-            robot.record.fixed_locations.iter().any(|location| location.zone == zone)
-                || robot.list_standalone_seals().any(|seal| seal.body.zone == zone)
-                || robot.segments.iter().flat_map(|it| it.decoded.iter_entries()).any(|entry| entry.zone() == zone)
-        };
         let is_known = |zone: &String| {
-            self.header.selection.zones.contains(zone)
-                || self.header.maps.iter().any(|map| map.0.contains_key(zone))
-                || self.robots.iter().any(|robot| has_zone(robot, zone))
+            let normalized_zone = cbb_causality::normalize_zone_name(zone);
+            let is_zone = |name: &str| cbb_causality::normalize_zone_name(name) == normalized_zone;
+            let has_zone = |robot: &DecodedRobot| {
+                robot.record.fixed_locations.iter().any(|location| is_zone(&location.zone))
+                    || robot.list_standalone_seals().any(|seal| is_zone(&seal.body.zone))
+                    || robot.segments.iter().flat_map(|it| it.decoded.iter_entries()).any(|entry| is_zone(entry.zone()))
+            };
+            let drawn_zones = self.header.maps.iter().flat_map(|map| map.get_zones().keys());
+            self.header.selection.zones.iter().chain(drawn_zones).any(|name| is_zone(name))
+                || self.robots.iter().any(has_zone)
         };
         zones.iter().find(|zone| !is_known(zone)).map_or(Ok(()), |zone| Err(SelectionError::UnknownZone(zone.clone())))
     }

@@ -120,8 +120,7 @@ impl StreamPlanner {
         };
         let mut indexes = Vec::from_iter(self.candidates.iter().copied().filter(needs_headers));
         for region in &self.criteria.regions {
-            let probes =
-                self.candidates.iter().filter(|&&index| region.can_contain_events(&self.records[index].summary));
+            let probes = self.candidates.iter().filter(|&&index| region.is_indicated_by(&self.records[index].summary));
             let step = probes.clone().count().div_ceil(MAX_PROBED_RECORDS).max(1);
             indexes.extend(probes.skip(step / 2).step_by(step));
         }

@@ -1,22 +1,31 @@
 //! Reads the zones of a site's map from GeoJSON.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_causality::{Point, Polygon, ZoneMap};
 use cbb_format::Pose;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
+use crate::coordinate_system::declares_degrees;
+
 /// The properties that name a zone, the first with priority.
 const NAME_PROPERTIES: [&str; 2] = ["zone", "name"];
 
-#[derive(Deserialize)]
+/// The largest longitude, as it is read when degrees are taken for metres.
+const MAX_LONGITUDE_MM: i64 = 360_000;
+
+#[derive(Default, Deserialize)]
 struct FeatureCollection {
+    #[serde(default)]
+    crs: Value,
     features: Vec<Feature>,
 }
 
 #[derive(Deserialize)]
 struct Feature {
+    #[serde(default)]
+    crs: Value,
     properties: Option<Map<String, Value>>,
     #[serde(default)]
     geometry: Value,
@@ -34,12 +43,11 @@ pub(crate) struct ParsedMap {
 
 pub(crate) fn parse_map(text: &str) -> ParsedMap {
     let mut map = ParsedMap::default();
-    let features = serde_json::from_str::<FeatureCollection>(text).map(|collection| collection.features);
-    let features = features.unwrap_or_else(|error| {
+    let FeatureCollection { crs, features } = serde_json::from_str(text).unwrap_or_else(|error| {
         map.first_defect = Some(format!("the map is not a GeoJSON FeatureCollection: {error}"));
-        Vec::new()
+        FeatureCollection::default()
     });
-    let mut undrawn = Vec::new();
+    let (mut drawn, mut undrawn) = (BTreeMap::<String, Vec<Polygon>>::new(), Vec::new());
     for (index, feature) in features.iter().enumerate() {
         let (name, polygons) = (feature.get_name(), read_geometry(&feature.geometry));
         if let Some(cause) = name.as_ref().err().or(polygons.as_ref().err()) {
@@ -49,15 +57,34 @@ pub(crate) fn parse_map(text: &str) -> ParsedMap {
         map.names.insert(name.to_owned());
         match polygons {
             Ok(polygons) if polygons.is_empty() => {}
-            Ok(polygons) => map.drawn.0.entry(name.to_owned()).or_default().extend(polygons),
+            Ok(polygons) => drawn.entry(name.to_owned()).or_default().extend(polygons),
             Err(_) => undrawn.push(name),
         }
     }
-    map.drawn.0.retain(|name, _| !undrawn.contains(&name.as_str()));
+    drawn.retain(|name, _| !undrawn.contains(&name.as_str()));
+    map.drawn = ZoneMap::new(drawn);
+    let systems = features.iter().flat_map(|feature| [&feature.crs, &feature.geometry["crs"]]).chain([&crs]);
+    map.first_defect = map.first_defect.or_else(|| check_units(&map.drawn, systems).err());
     if map.names.is_empty() && !features.is_empty() {
         map.first_defect.get_or_insert("no feature of the map has a \"zone\" or \"name\" property".to_owned());
     }
     map
+}
+
+/// Refuses a map that is in degrees, by one of its `crs` members `systems` or by the size of its polygons.
+fn check_units<'a>(map: &ZoneMap, mut systems: impl Iterator<Item = &'a Value>) -> Result<(), String> {
+    let rings = map.get_zones().values().flatten().flat_map(|polygon| Vec::<Vec<Point>>::from(polygon.clone()));
+    let is_in_degree_range = rings.flatten().flatten().all(|value| value.abs() <= MAX_LONGITUDE_MM);
+    let remedy = "reproject the map to the robots' coordinates in metres, for example with `ogr2ogr -t_srs`";
+    if let Some(crs) = systems.find(|crs| !crs.is_null() && declares_degrees(crs, is_in_degree_range)) {
+        return Err(format!(
+            "the map declares degrees, with crs={crs}; {remedy}, or remove \"crs\" if it is already in metres"
+        ));
+    }
+    match map.is_degenerate() {
+        true => Err(format!("no polygon of the map is over 0.1 m wide, so it is probably in degrees; {remedy}")),
+        false => Ok(()),
+    }
 }
 
 impl Feature {
@@ -131,7 +158,35 @@ mod tests {
         ] {
             let map = parse_feature(properties, geometry);
             assert!(map.first_defect.as_ref().unwrap().contains(expected), "{:?}", map.first_defect);
-            assert!(map.drawn.0.is_empty());
+            assert!(map.drawn.get_zones().is_empty());
+        }
+    }
+
+    #[test]
+    fn refuses_a_map_in_degrees_and_accepts_one_in_metres() {
+        let name = |name: &str| json!({"type": "name", "properties": {"name": name}});
+        let (degrees, local_metres, grid_metres) = ((4.4771, 0.0003), (4.0, 20.0), (601_580.0, 20.0));
+        for (crs, (origin, side), expected) in [
+            (name("urn:ogc:def:crs:OGC:1.3:CRS84"), degrees, Some("declares degrees")),
+            (name("urn:ogc:def:crs:OGC:1.3:CRS84"), grid_metres, Some("declares degrees")),
+            (json!({"type": "EPSG", "properties": {"code": 4326}}), grid_metres, Some("declares degrees")),
+            (name("urn:ogc:def:crs:EPSG::7844"), (150.0, 0.5), Some("declares degrees")),
+            (json!("WGS 84"), local_metres, Some("declares degrees")),
+            (Value::Null, degrees, Some("probably in degrees")),
+            (Value::Null, local_metres, None),
+            (name("urn:ogc:def:crs:EPSG::32631"), grid_metres, None),
+            (name("EPSG:28992"), grid_metres, None),
+            (name("EPSG:3857"), local_metres, None),
+            (name("WGS 84 / UTM zone 31N"), grid_metres, None),
+        ] {
+            let ring = [[origin, origin], [origin + side, origin], [origin, origin + side]];
+            let feature =
+                json!({"properties": {"zone": "dock"}, "geometry": {"type": "Polygon", "coordinates": [ring]}});
+            let map = parse_map(&json!({"crs": crs, "features": [feature]}).to_string());
+            let defect = map.first_defect.as_deref();
+            assert!(expected.map_or(defect.is_none(), |text| defect.unwrap().contains(text)), "{crs}: {defect:?}");
+            // The transparency log has the digest of these polygons, if an earlier release stored the map.
+            assert_eq!(map.drawn.get_zones().len(), 1);
         }
     }
 
@@ -144,6 +199,6 @@ mod tests {
             json!({"type": "GeometryCollection", "geometries": parts}),
         );
         let expected = Polygon::try_from(vec![vec![[0, 0], [1500, 0], [0, -2000]]]).unwrap();
-        assert_eq!((map.first_defect, &map.drawn.0["dock"]), (None, &vec![expected; 2]));
+        assert_eq!((map.first_defect, &map.drawn.get_zones()["dock"]), (None, &vec![expected; 2]));
     }
 }

@@ -10,6 +10,7 @@ mod access;
 mod audit_periods;
 mod changes;
 mod command;
+mod coordinate_system;
 mod earlier_versions;
 mod error;
 mod findings;

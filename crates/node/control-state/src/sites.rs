@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
-use cbb_causality::ZoneMap;
+use cbb_causality::{ZoneMap, normalize_zone_name};
 use cbb_format::{Hash, SiteId};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -104,6 +104,12 @@ pub struct Site {
 }
 
 impl Site {
+    /// Returns whether `zones` has `name`, or another spelling of it.
+    pub fn has_zone(&self, name: &str) -> bool {
+        let normalized_name = normalize_zone_name(name);
+        self.zones.contains(name) || self.zones.iter().any(|zone| normalize_zone_name(zone) == normalized_name)
+    }
+
     /// Returns the map in force at `time`. The first version also covers all earlier times.
     pub fn get_map(&self, time: i64) -> Option<&SiteMap> {
         self.maps.iter().rfind(|map| map.since <= time).or(self.maps.first())

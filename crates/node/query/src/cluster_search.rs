@@ -130,7 +130,7 @@ impl Session {
         let time_zone = if is_shared { &sites[0].time_zone } else { "UTC" };
         let mut fields = SearchFields::new(time_zone, outcome.reasons, outcome.is_timed_out, &answer);
         let filters = Vec::from_iter(search.selections.iter().zip(sites).map(|(selection, site)| {
-            search.create_filter(selection, &site.list_zone_maps(selection.from, selection.to))
+            search.create_filter(selection, &site.list_zone_maps(selection.from, selection.to), &site.zones)
         }));
         self.name_unloaded_robots(&answer, &found_positions, &mut fields);
         let mut counts = outcome.counts;
@@ -223,7 +223,7 @@ impl Session {
                 return Err(QueryError::NotFound(format!("robot {name:?} has never been in a searched site")));
             }
         }
-        let unmapped = zones.iter().filter(|zone| !sites.iter().any(|site| site.zones.contains(*zone)));
+        let unmapped = zones.iter().filter(|zone| !sites.iter().any(|site| site.has_zone(zone)));
         let unmapped = unmapped.cloned().collect();
         match self.list_names_unknown_everywhere(&sites, NameField::Zone, unmapped).await?.first() {
             Some(zone) => Err(QueryError::NotFound(format!(

@@ -36,7 +36,7 @@ impl Session {
                 return Err(QueryError::NotFound(format!("robot {name:?} has never been in site {:?}", site.name)));
             }
         }
-        let unmapped = selection.zones.iter().filter(|zone| !site.zones.contains(*zone)).cloned().collect();
+        let unmapped = selection.zones.iter().filter(|zone| !site.has_zone(zone)).cloned().collect();
         if let Some(zone) = self.list_unknown_names(site, NameField::Zone, unmapped).await?.first() {
             return Err(QueryError::NotFound(format!(
                 "unknown zone {zone:?}: neither the map of site {:?} nor any saved event names it",

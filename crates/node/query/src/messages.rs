@@ -88,7 +88,7 @@ pub(crate) struct Scope {
 
 impl Scope {
     pub(crate) fn get_area(&self) -> Area<'_> {
-        Area { zones: &self.zones, circle: self.circle, maps: &self.maps }
+        Area { zones: &self.zones, circle: self.circle, maps: &self.maps, is_normalized: true }
     }
 
     pub(crate) fn get_clock_policy(&self, enrolled_at: i64) -> ClockPolicy {

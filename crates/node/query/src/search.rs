@@ -1,10 +1,10 @@
 //! Finds or counts the events of a time range that match a filter, in one site or several.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_causality::{Area, Region, ZoneMap};
+use cbb_causality::{Area, ZoneMap};
 use cbb_evidence::{Answer, Event, Interval, Reason, Selection, describe_unknown_types};
 use cbb_warning::{Warning, WarningKind, format_count, is_complete};
 use serde::Serialize;
@@ -168,10 +168,16 @@ impl Search {
     }
 
     /// Returns the conditions, with the zones and the circle of `selection` drawn on `maps`.
-    pub(crate) fn create_filter(&self, selection: &Selection, maps: &[Arc<ZoneMap>]) -> EventFilter {
-        let area = Area { zones: &selection.zones, circle: selection.near, maps };
+    /// `known_zones` are names that the site's events have.
+    pub(crate) fn create_filter(
+        &self,
+        selection: &Selection,
+        maps: &[Arc<ZoneMap>],
+        known_zones: &BTreeSet<String>,
+    ) -> EventFilter {
+        let area = Area { zones: &selection.zones, circle: selection.near, maps, is_normalized: true };
         EventFilter {
-            regions: area.list_regions().iter().map(Region::to_search_region).collect(),
+            regions: area.list_regions().iter().map(|region| region.to_search_region(known_zones)).collect(),
             ..self.filter.clone()
         }
     }
@@ -214,7 +220,7 @@ impl Search {
         let mut fields = SearchFields::new(&header.site.time_zone, reasons, false, answer);
         omitted_robots.for_each(|robot| fields.add_robot(robot, "not_in_bundle"));
         fields.unknown_types = selection.list_absent_types(answer.get_robots());
-        let filters = [self.create_filter(selection, &header.maps)];
+        let filters = [self.create_filter(selection, &header.maps, &BTreeSet::new())];
         let matches = self.filter_events(answer, &filters, answer.events(), &mut fields)?;
         let mut counts = CountTable::default();
         self.count_events(&matches, &[&header.site.time_zone], &mut counts)?;

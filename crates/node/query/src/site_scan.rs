@@ -112,7 +112,7 @@ impl Session {
         groups: &mut Vec<Group<'a>>,
     ) -> Result<(), QueryError> {
         let site = self.find_permitted_site(&selection.site)?;
-        let filter = search.create_filter(selection, &site.list_zone_maps(selection.from, selection.to));
+        let filter = search.create_filter(selection, &site.list_zone_maps(selection.from, selection.to), &site.zones);
         let robots = (self.state.robots.iter_site(site.id)).filter(|robot| {
             robot.can_have_events_in(site.id, selection.from, selection.to) && selection.accepts_robot(&robot.name)
         });

@@ -148,3 +148,32 @@ async fn scoped_bundle_lacks_what_a_bridge_recorded_after_its_move() {
         assert_eq!(json!([answer["elsewhere"], answer["unlocated"]]), json!([["reporting"], ["silent"]]), "{source}");
     }
 }
+
+#[tokio::test]
+async fn selects_and_finds_every_spelling_of_a_zone() {
+    let spellings = [("decomposed", "Ku\u{308}hlhaus 2"), ("office", "office"), ("trailing", "K\u{fc}hlhaus 2 ")];
+    let robots = spellings.map(|(robot, _)| robot);
+    let cluster = start_with_robots("", &robots).await;
+    let start = Timestamp::now();
+    for (robot, zone) in spellings {
+        record_event(&cluster, robot, json!({"type": "brake", "zone": zone})).await;
+    }
+    // No robot has recorded this spelling, so the index has no hash of it.
+    let selection = format!("{} --zone K\u{fc}hlhaus\u{a0}2", close_window(&cluster, start, &robots).await);
+    let run_command = async |command: &str| {
+        let command_line = format!("{command} {selection}");
+        cluster.run_with_input(command_line.split(' '), "").await.assert_success()
+    };
+    let probe = async || {
+        let output = cluster.run_with_input(format!("query {selection} --format json").split(' '), "").await;
+        (output.status == 0).then(|| output.parse_json())
+    };
+    let answer = crate::harness::wait_until("the registry knows a spelling", probe).await;
+    run_command("export --output incident.cbb").await;
+    let expected = ["decomposed", "trailing"];
+    for answer in [answer, run_query(&cluster, OFFLINE).await] {
+        assert_eq!((&answer["selected"], &answer["elsewhere"]), (&json!(expected), &json!(["office"])));
+    }
+    assert_eq!(list_field(&run_command("search --format json").await.parse_json()["events"], "robot"), expected);
+    assert_eq!(run_command("search --count --format json").await.parse_json()["total_count"], 2);
+}

@@ -14,6 +14,7 @@ mod tampering;
 mod unanchored;
 mod vectors;
 mod watermarks;
+mod zone_names;
 
 const MILLISECOND: i64 = 1_000_000;
 const SECOND: i64 = 1000 * MILLISECOND;

@@ -53,7 +53,7 @@ pub fn create_map() -> ZoneMap {
         let ring = [[left, -100], [right, -100], [right, 100], [left, 100]].map(|point| point.map(|it| it * 1000));
         (name.to_owned(), vec![vec![ring.to_vec()].try_into().unwrap()])
     };
-    ZoneMap(zones.map(draw).into())
+    ZoneMap::new(zones.map(draw).into())
 }
 
 pub fn create_header(selection: Selection) -> EvidenceHeader {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cbb_control_state::FixedLocation;
-use cbb_evidence::Redaction;
+use cbb_evidence::{Redaction, ZoneMap};
 use cbb_merkle::LogProofs;
 
 use super::Suite;
@@ -11,6 +11,7 @@ use super::forgery::{forge, forge_consistently};
 use crate::incident::{CART, select_dock};
 use crate::location::{record_locations, select_disc};
 use crate::recorder::{evaluate_all, export_answer};
+use crate::zone_names::{answer_with_degrees, answer_with_spellings, list_maps};
 
 impl Suite {
     pub fn add_location_cases(&mut self, witnessed: &[u8]) {
@@ -22,9 +23,19 @@ impl Suite {
         self.reject("unlocated-as-elsewhere", "A robot without a location is left out", 0, "selected robots", file);
         self.accept("locations-by-zone", description, 0, by_zone);
         self.accept("locations-by-disc", description, 0, export(select_disc()));
+        let [drawn, undrawn] = list_maps().map(answer_with_spellings);
+        for (name, description, answer) in [
+            ("zone-spellings", "Robots that spell a drawn zone with other spaces or in another form", drawn),
+            ("zone-spellings-without-map", "The same robots in a site without a map", undrawn),
+            ("map-in-degrees", "A map in degrees excludes no robot by its poses", answer_with_degrees()),
+        ] {
+            self.accept(name, description, 0, export_answer(&answer, Redaction::default(), &LogProofs::default()));
+        }
 
         let file = forge_consistently(witnessed, |contents| {
-            Arc::make_mut(&mut contents.evidence.header.maps[0]).0.remove("bay");
+            let map = &mut contents.evidence.header.maps[0];
+            let zones = map.get_zones().clone().into_iter().filter(|(name, _)| name != "bay");
+            *map = Arc::new(ZoneMap::new(zones.collect()));
         });
         self.reject("edited-map", "A zone is removed from the map", 2, "map is not the one that was logged", file);
         let file = forge_consistently(witnessed, |contents| {
