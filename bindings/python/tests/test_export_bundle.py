@@ -53,3 +53,12 @@ def test_query_warns_of_an_unknown_type_as_an_export_does(fleet: Fleet) -> None:
     with pytest.warns(RuntimeWarning, match="colision") as warnings:
         result = cbb.Client().run_query(selection)
     assert (len(warnings), result.to_arrow().num_rows) == (1, 1)
+
+
+def test_query_issues_and_lists_the_warnings_of_the_command(fleet: Fleet) -> None:
+    fleet.enroll_robot("silent")
+    with pytest.warns(RuntimeWarning) as warnings:
+        result = cbb.Client().run_query(fleet.create_selection())
+    assert [warning["kind"] for warning in result.warnings] == ["robots_incomplete"]
+    assert [str(warning.message) for warning in warnings] == [result.warnings[0]["message"]]
+    assert (result.is_complete, warnings[0].filename) == (False, __file__)

@@ -11,6 +11,7 @@ use cbb_platform::WorkClass;
 use tokio::time::Instant;
 
 use crate::context_budget::BLOCK_ENTRIES;
+use crate::field_tally::FieldTally;
 use crate::loader::{EntrySet, Loader};
 use crate::messages::NameField;
 use crate::scan::Match;
@@ -133,7 +134,9 @@ impl Session {
             search.create_filter(selection, &site.list_zone_maps(selection.from, selection.to), &site.zones)
         }));
         self.name_unloaded_robots(&answer, &found_positions, &mut fields);
-        let mut counts = outcome.counts;
+        // The replicas have tallied every payload, so what the evaluation of their matches tallies is discarded.
+        let (mut counts, mut field_tally) = (outcome.counts, outcome.counted_fields);
+        field_tally.add_tally(&outcome.scanned_fields.compute_total());
         while !outcome.deferred.is_empty() && !fields.timed_out {
             let batch = take_batch(&mut outcome.deferred, self.options.count_memory_entries() / MEMORY_SHARE);
             let answer = self.load_positions(sites[0], &batch).await?.finish(cbb_evidence::assemble_unordered).await?;
@@ -141,7 +144,13 @@ impl Session {
             let time_zones = Vec::from_iter(sites.iter().map(|site| site.time_zone.clone()));
             let (search, filters) = (search.clone(), filters.clone());
             let count_batch = move || {
-                let matches = search.filter_events(&answer, &filters, iter_events(&answer, &batch), &mut fields)?;
+                let matches = search.filter_events(
+                    &answer,
+                    &filters,
+                    iter_events(&answer, &batch),
+                    &mut fields,
+                    &mut FieldTally::default(),
+                )?;
                 search.count_events(&matches, &time_zones, &mut counts).map(|()| (fields, counts))
             };
             (fields, counts) = self.platform.run_blocking(WorkClass::Query, count_batch).await?;
@@ -149,7 +158,13 @@ impl Session {
         }
         let search = search.clone();
         let list_matches = move || {
-            let mut matches = search.filter_events(&answer, &filters, iter_events(&answer, &positions), &mut fields)?;
+            let mut matches = search.filter_events(
+                &answer,
+                &filters,
+                iter_events(&answer, &positions),
+                &mut fields,
+                &mut FieldTally::default(),
+            )?;
             let order = answer.sort_events(matches.iter().map(|(event, _)| event.id()));
             let ranks = BTreeMap::from_iter(order.into_iter().zip(0..));
             matches.sort_by_key(|(event, _)| ranks[&event.id()]);
@@ -177,7 +192,7 @@ impl Session {
                 }
             }
             fields.unknown_types = unknown_types;
-            let list = search.create_list(fields, matches, counts);
+            let list = search.create_list(fields, matches, counts, &field_tally);
             answer.mark_as_outer_context(list.get_ids());
             Ok(if is_provisional { Round::Provisional((answer, list)) } else { Round::Final((answer, list)) })
         };

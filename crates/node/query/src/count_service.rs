@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::count::{CountField, Counter, MAX_ROW_COUNT, Tally};
+use crate::field_tally::FieldTally;
 use crate::filter::EventFilter;
 use crate::scan::{Candidates, MAX_CONCURRENT_STREAMS, Progress, SCAN_DURATION, StreamFilter};
 use crate::scan_expiry::ScanExpiry;
@@ -34,6 +35,7 @@ pub(crate) struct CountedStream {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StreamCount {
     pub(crate) tally: Tally,
+    pub(crate) field_tally: FieldTally,
     /// From the first to the last entry of the tally.
     pub(crate) tallied: Option<SequenceRange>,
     /// The matches that only the coordinator's evaluation can count: their time may be outside the window,
@@ -48,7 +50,7 @@ pub(crate) struct StreamCount {
 impl StreamCount {
     fn add_block(&mut self, candidates: Candidates, counter: &Counter, is_unique: bool) -> Result<(), ServiceError> {
         let mut matches = Vec::new();
-        let expiry = candidates.visit_matches(|entry, interval| {
+        let expiry = candidates.visit_matches(&mut self.field_tally, |entry, interval| {
             let interval = interval.add_delay(entry.header.flags.delay);
             matches.push((entry.header.sequence, Name::from(entry.event_type), Name::from(entry.zone), interval));
         })?;

@@ -1,19 +1,15 @@
 //! Conditions on single events, for searches.
 
-use std::cmp::Ordering;
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
 use cbb_causality::EventRegion;
 use cbb_format::json::{can_have_fields, decode_json_text, replace_non_finite_numbers};
 use cbb_format::system::is_system_type;
 use cbb_format::{NameHash, Pose, Summary, SummaryFlags};
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use serde_json::value::RawValue;
 
-use crate::QueryError;
+use crate::field_condition::{FieldCondition, FieldState};
+use crate::field_tally::FieldTally;
 
 /// The conditions of a search. An event must meet all that are set.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,160 +57,79 @@ impl EventFilter {
         self.text.is_some() || !self.fields.is_empty()
     }
 
-    /// Whether the conditions on the payload hold.
-    pub fn matches_payload(&self, payload: &[u8]) -> bool {
-        let contains = |text: &str| memmem::find(payload, text.as_bytes()).is_some();
-        if !self.text.as_deref().is_none_or(contains) {
+    /// Whether the conditions on the payload hold for an event of `event_type`. `tally` counts a `payload` that
+    /// reaches the field conditions.
+    pub(crate) fn matches_payload(&self, event_type: &str, payload: &[u8], tally: &mut FieldTally) -> bool {
+        if self.text.as_deref().is_some_and(|text| memmem::find(payload, text.as_bytes()).is_none()) {
             return false;
         }
         if self.fields.is_empty() {
             return true;
         }
-        if !can_have_fields(payload) {
-            return false;
+        tally.add_payload();
+        let is_match = self.evaluate_fields(payload, tally);
+        if is_match.is_none() {
+            tally.mark_as_undecodable(event_type);
+        }
+        is_match == Some(true)
+    }
+
+    /// Returns whether `payload` meets every field condition, or `None` if it cannot be decoded.
+    fn evaluate_fields(&self, payload: &[u8], tally: &mut FieldTally) -> Option<bool> {
+        if !can_have_fields(payload) || !has_closing_bracket(payload) {
+            return is_json_scalar(payload).then_some(false);
         }
         // Without an escape in the payload, a key appears literally, so most payloads need no parse.
-        let is_present = |key: &String| key.parse::<usize>().is_ok() || contains(key);
-        if !self.fields.iter().flat_map(|field| &field.path).all(is_present) && !payload.contains(&b'\\') {
-            return false;
+        let can_have_field = |condition: &FieldCondition| condition.has_keys_in(payload) || payload.contains(&b'\\');
+        let can_match = self.fields.iter().all(can_have_field);
+        let can_raise_state =
+            |(index, condition)| tally.get_state(index) < FieldState::Comparable && can_have_field(condition);
+        if !can_match && !self.fields.iter().enumerate().any(can_raise_state) {
+            return Some(false);
         }
         let text = decode_json_text(payload);
-        let check_fields = |json: &str| {
+        let mut check_fields = |json: &str| {
             // A `Value` cannot hold all valid JSON: any number, unpaired surrogates and any depth.
             let document = serde_json::from_str::<&RawValue>(json).ok()?;
             let get_original = |field: &str| &text[field.as_ptr().addr() - json.as_ptr().addr()..][..field.len()];
-            Some(
-                self.fields
-                    .iter()
-                    .all(|it| it.find_field(document).is_some_and(|field| it.is_met_by(get_original(field)))),
-            )
+            let mut is_match = true;
+            for (index, condition) in self.fields.iter().enumerate() {
+                if is_match || tally.get_state(index) < FieldState::Comparable {
+                    let field = condition.find_field(document).map(get_original);
+                    let (is_met, state) = field.map(|field| condition.evaluate_field(field)).unwrap_or_default();
+                    tally.raise_state(index, state);
+                    is_match &= is_met;
+                }
+            }
+            Some(is_match)
         };
         // Placeholders of equal length keep each field at its offset in `text`.
         let format_placeholder = |word: &str| format!("[{}]", " ".repeat(word.len() - 2));
-        check_fields(&text).or_else(|| check_fields(&replace_non_finite_numbers(&text, format_placeholder)))
-            == Some(true)
+        let is_match =
+            check_fields(&text).or_else(|| check_fields(&replace_non_finite_numbers(&text, format_placeholder)));
+        is_match.or((!can_match).then_some(false))
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Operator {
-    Exists,
-    Equal,
-    NotEqual,
-    Less,
-    LessOrEqual,
-    Greater,
-    GreaterOrEqual,
-    Contains,
+/// Returns whether `payload` ends like a JSON object or array. A binary or truncated one can start like them.
+fn has_closing_bracket(payload: &[u8]) -> bool {
+    matches!(payload.iter().rfind(|byte| **byte != 0 && !byte.is_ascii_whitespace()), Some(b'}' | b']'))
 }
 
-/// Longer symbols come before their prefixes.
-const OPERATORS: [(&str, Operator); 8] = [
-    ("==", Operator::Equal),
-    ("!=", Operator::NotEqual),
-    ("<=", Operator::LessOrEqual),
-    (">=", Operator::GreaterOrEqual),
-    ("=", Operator::Equal),
-    ("<", Operator::Less),
-    (">", Operator::Greater),
-    ("~", Operator::Contains),
-];
-
-/// A condition on one field of a JSON payload: `PATH`, or `PATH` followed by one of
-/// `=`, `!=`, `<`, `<=`, `>`, `>=`, `~` and a value. `PATH` is keys and array indexes joined by dots.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FieldCondition {
-    path: Vec<String>,
-    operator: Operator,
-    operand: String,
-}
-
-impl std::str::FromStr for FieldCondition {
-    type Err = QueryError;
-
-    fn from_str(text: &str) -> Result<Self, QueryError> {
-        let invalid = |cause: &str| QueryError::InvalidInput(format!("field condition {text:?} {cause}"));
-        let (path, rest) = text.split_at(text.find(['=', '!', '<', '>', '~']).unwrap_or(text.len()));
-        let path: Vec<String> = path.trim().split('.').map(str::to_owned).collect();
-        if path.iter().any(String::is_empty) {
-            return Err(invalid("has an empty key; expected a form such as motor.current>12"));
-        }
-        let split = OPERATORS.iter().find_map(|(symbol, operator)| Some((*operator, rest.strip_prefix(symbol)?)));
-        let (operator, operand) = match split {
-            Some((operator, operand)) => (operator, operand.trim()),
-            None if rest.is_empty() => (Operator::Exists, ""),
-            None => {
-                return Err(invalid("has an unknown operator; expected =, !=, <, <=, >, >= or ~"));
-            }
-        };
-        let operand = serde_json::from_str(operand).unwrap_or_else(|_| operand.to_owned());
-        Ok(Self { path, operator, operand })
-    }
-}
-
-impl FieldCondition {
-    fn find_field<'a>(&self, document: &'a RawValue) -> Option<&'a str> {
-        self.path.iter().try_fold(document.get(), |text, key| {
-            let child = match text.starts_with('[') {
-                true => *serde_json::from_str::<Vec<&RawValue>>(text).ok()?.get(key.parse::<usize>().ok()?)?,
-                false => *serde_json::from_str::<BTreeMap<Bytes, &RawValue>>(text).ok()?.get(key.as_bytes())?,
-            };
-            Some(child.get())
-        })
-    }
-
-    fn is_met_by(&self, field: &str) -> bool {
-        let ordering = self.compare_to_operand(field);
-        match self.operator {
-            Operator::Exists => true,
-            Operator::Equal => ordering.is_some_and(Ordering::is_eq),
-            Operator::NotEqual => !ordering.is_some_and(Ordering::is_eq),
-            Operator::Less => ordering.is_some_and(Ordering::is_lt),
-            Operator::LessOrEqual => ordering.is_some_and(Ordering::is_le),
-            Operator::Greater => ordering.is_some_and(Ordering::is_gt),
-            Operator::GreaterOrEqual => ordering.is_some_and(Ordering::is_ge),
-            Operator::Contains => {
-                decode_string(field).is_some_and(|text| memmem::find(&text, self.operand.as_bytes()).is_some())
-            }
-        }
-    }
-
-    /// Reads the operand as a value of the field's type, and compares the two.
-    fn compare_to_operand(&self, field: &str) -> Option<Ordering> {
-        if let Some(text) = decode_string(field) {
-            return Some(text[..].cmp(self.operand.as_bytes()));
-        }
-        if field == "NaN" {
-            return (self.operand == field).then_some(Ordering::Equal);
-        }
-        if field.starts_with(|first| matches!(first, '-' | 'I' | '0'..='9')) {
-            return compare_numbers(field, &self.operand);
-        }
-        let [field, operand] = [field, &self.operand].map(|text| serde_json::from_str::<Value>(text).ok());
-        (field? == operand?).then_some(Ordering::Equal)
-    }
-}
-
-/// Returns the contents of the JSON value `text`, if it is a string.
-fn decode_string(text: &str) -> Option<Bytes> {
-    text.starts_with('"').then(|| serde_json::from_str(text).ok())?
-}
-
-/// Compares integers exactly, since nanosecond times exceed the precision of `f64`.
-fn compare_numbers(number: &str, operand: &str) -> Option<Ordering> {
-    match (number.parse::<i128>(), operand.parse::<i128>()) {
-        (Ok(left), Ok(right)) => Some(left.cmp(&right)),
-        _ => number.parse::<f64>().ok()?.partial_cmp(&operand.parse().ok()?),
-    }
+/// Returns whether `payload` is empty, or is JSON that is neither an object nor an array. It then has no field.
+fn is_json_scalar(payload: &[u8]) -> bool {
+    payload.trim_ascii().is_empty() || serde_json::from_slice::<serde::de::IgnoredAny>(payload).is_ok()
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::{Value, json};
+
     use super::*;
 
     fn matches_field(condition: &str, payload: &str) -> bool {
         let filter = EventFilter { fields: vec![condition.parse().unwrap()], ..EventFilter::default() };
-        filter.matches_payload(payload.as_bytes())
+        filter.matches_payload("", payload.as_bytes(), &mut FieldTally::default())
     }
 
     #[test]
@@ -273,13 +188,43 @@ mod tests {
             assert!(!matches_field(condition, payload), "{condition}");
         }
         let filter = EventFilter { fields: vec!["state=1".parse().unwrap()], ..EventFilter::default() };
-        assert!(filter.matches_payload(b"{\"name\": \"M\xfcller\", \"state\": 1}\0"));
+        let payload = b"{\"name\": \"M\xfcller\", \"state\": 1}\0";
+        assert!(filter.matches_payload("", payload, &mut FieldTally::default()));
+    }
+
+    /// Returns the response's counts and the kinds of its warnings, after a search of `payloads`.
+    fn describe_search(conditions: &[&str], payloads: &[&[u8]]) -> Value {
+        let fields = conditions.iter().map(|condition| condition.parse().unwrap()).collect();
+        let (filter, mut tally) = (EventFilter { fields, ..EventFilter::default() }, FieldTally::default());
+        payloads.iter().for_each(|payload| _ = filter.matches_payload("lidar", payload, &mut tally));
+        let (counts, warnings) = tally.describe_conditions(&filter.fields);
+        let counts = json!(counts);
+        let kinds = Vec::from_iter(warnings.iter().map(|warning| warning.kind));
+        json!([counts["undecodable_payload_count"], counts["unknown_fields"], kinds])
     }
 
     #[test]
-    fn rejects_malformed_conditions() {
-        for condition in ["", "=1", "a..b=1", "a!1"] {
-            assert!(condition.parse::<FieldCondition>().is_err(), "{condition}");
+    fn counts_payloads_that_are_not_json() {
+        let decodable: [&[u8]; 5] = [b"", b"42", b"\"text\"", br#"{"speed": NaN}"#, br#"{"speed": 2}"#];
+        let undecodable: [&[u8]; 5] = [b"\0\x01\0\0", b"speed=2", br#"{"speed": 2"#, b"{'speed': 2}", b"\n{\x12\x03"];
+        assert_eq!(describe_search(&["speed>1"], &decodable), json!([0, [], []]));
+        let payloads = [decodable, undecodable].concat();
+        assert_eq!(describe_search(&["speed>1"], &payloads), json!([5, [], ["payloads_undecodable"]]));
+    }
+
+    #[test]
+    fn names_a_field_that_no_payload_has_or_that_is_never_comparable() {
+        let payloads: [&[u8]; 2] = [br#"{"speed": 2, "ok": true}"#, br#"{"speed": null, "state": "spede"}"#];
+        for (conditions, expected) in [
+            (&["speed>9", "state=stop", "ok=false", "speed=null", "speed=3"][..], json!([0, [], []])),
+            (&["spede>1", "speed>1"], json!([0, ["spede"], ["unknown_field"]])),
+            (&["speed.x"], json!([0, ["speed.x"], ["unknown_field"]])),
+            (&["speed=2m/s"], json!([0, [], ["incomparable_field"]])),
+            (&["ok=True"], json!([0, [], ["incomparable_field"]])),
+            (&["speed~2"], json!([0, [], ["incomparable_field"]])),
+        ] {
+            assert_eq!(describe_search(conditions, &payloads), expected, "{conditions:?}");
         }
+        assert_eq!(describe_search(&["spede>1"], &[]), json!([0, [], []]));
     }
 }

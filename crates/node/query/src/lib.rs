@@ -29,6 +29,8 @@ mod expiry;
 mod explain;
 mod export;
 mod fetch;
+mod field_condition;
+mod field_tally;
 mod file_export;
 mod filter;
 mod gather;

@@ -18,6 +18,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::field_tally::FieldTally;
 use crate::filter::EventFilter;
 use crate::messages::QuorumRead;
 use crate::revocation::Revocations;
@@ -224,6 +225,8 @@ pub(crate) struct StreamScan {
     pub(crate) expiry: ScanExpiry,
     /// In an ascending scan, the smallest value of all streams is a lower bound on the `hlc` of the matches that the reply omits.
     pub(crate) min_omitted_hlc: u64,
+    /// For each block in which a payload reached the field conditions: its visited sequences, and their tally.
+    pub(crate) field_tallies: Vec<(SequenceRange, FieldTally)>,
     pub(crate) is_forked: bool,
 }
 
@@ -247,6 +250,14 @@ pub(crate) struct Candidates {
     sequences: SequenceRange,
     /// The bounds of the block's first and last entry.
     times: [Interval; 2],
+}
+
+/// What the visit of some [`Candidates`] found beside matches.
+struct BlockVisit {
+    stream: StreamKey,
+    sequences: SequenceRange,
+    expiry: ScanExpiry,
+    field_tally: FieldTally,
 }
 
 impl QuorumRead for Scan {
@@ -305,10 +316,11 @@ impl Service {
                 scan.min_omitted_hlc = scan.min_omitted_hlc.min(progress.unscanned_hlc.unwrap_or(u64::MAX));
                 progress.unreadable.into_iter().for_each(|range| scan.unreadable.insert(range));
             }
-            let (matches, expiries) = self.find_matches(blocks, best.is_newest_first).await?;
-            for (stream, expiry) in expiries {
-                let scans = scans.iter_mut().filter(|(_, scan)| scan.stream == stream);
-                scans.for_each(|(_, scan)| scan.expiry = scan.expiry.max(expiry));
+            let (matches, visits) = self.find_matches(blocks, best.is_newest_first).await?;
+            for BlockVisit { stream, sequences, expiry, field_tally } in visits {
+                let Some((_, scan)) = scans.iter_mut().find(|(_, scan)| scan.stream == stream) else { continue };
+                scan.expiry = scan.expiry.max(expiry);
+                scan.field_tallies.extend((!field_tally.is_empty()).then_some((sequences, field_tally)));
             }
             let min_dropped_hlc = best.add(matches);
             scans.iter_mut().for_each(|(_, scan)| scan.min_omitted_hlc = scan.min_omitted_hlc.min(min_dropped_hlc));
@@ -322,12 +334,12 @@ impl Service {
         Ok((best.matches, scans.into_iter().map(|(_, scan)| scan).collect()))
     }
 
-    /// Decodes `blocks`, in jobs of about [`ROUND_BYTES`]. Returns their matches, and the streams in which retention can hide one.
+    /// Decodes `blocks`, in jobs of about [`ROUND_BYTES`]. Returns their matches, and the visits that found anything else.
     async fn find_matches(
         &self,
         blocks: Vec<Candidates>,
         is_newest_first: bool,
-    ) -> Result<(Vec<Match>, BTreeSet<(StreamKey, ScanExpiry)>), ServiceError> {
+    ) -> Result<(Vec<Match>, Vec<BlockVisit>), ServiceError> {
         let (mut blocks, mut jobs) = (blocks.into_iter().peekable(), Vec::new());
         while blocks.peek().is_some() {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
@@ -336,22 +348,25 @@ impl Service {
                 batch.push(candidates);
             }
             jobs.push(self.platform.run_blocking(WorkClass::Query, move || {
-                let (mut matches, mut expiries) = (Vec::new(), Vec::new());
+                let (mut matches, mut visits) = (Vec::new(), Vec::new());
                 for candidates in batch {
                     let StreamFilter { stream, is_forked, .. } = candidates.filter;
-                    let expiry = candidates.visit_matches(|entry, interval| {
+                    let (sequences, mut field_tally) = (candidates.sequences, FieldTally::default());
+                    let expiry = candidates.visit_matches(&mut field_tally, |entry, interval| {
                         let (is_undated, sequence) =
                             (is_forked && interval.earliest == i64::MIN, entry.header.sequence);
                         let time = compute_rank(interval, is_newest_first || is_undated);
                         matches.push(Match { time, stream, sequence, is_forked, is_undated, hlc: entry.header.hlc });
                     })?;
-                    expiries.extend((expiry != ScanExpiry::Absent).then_some((stream, expiry)));
+                    if expiry != ScanExpiry::Absent || !field_tally.is_empty() {
+                        visits.push(BlockVisit { stream, sequences, expiry, field_tally });
+                    }
                 }
-                Ok::<_, ServiceError>((matches, expiries))
+                Ok::<_, ServiceError>((matches, visits))
             }));
         }
-        let (matches, expiries): (Vec<_>, Vec<_>) = try_join_all(jobs).await?.into_iter().unzip();
-        Ok((matches.concat(), expiries.into_iter().flatten().collect()))
+        let (matches, visits): (Vec<_>, Vec<_>) = try_join_all(jobs).await?.into_iter().unzip();
+        Ok((matches.concat(), visits.into_iter().flatten().collect()))
     }
 
     /// Returns what the index says of the stream of `stream_filter`, with all that is left to scan.
@@ -372,6 +387,7 @@ impl Service {
             unreadable,
             expiry: ScanExpiry::Absent,
             min_omitted_hlc: u64::MAX,
+            field_tallies: Vec::new(),
             is_forked: status.is_forked,
         };
         (stream_filter, scan)
@@ -503,13 +519,19 @@ impl Candidates {
     }
 
     /// Calls `visit` with each match and the bounds of its entry, record by record. It decompresses payloads
-    /// only for a condition on them. Returns whether retention can have deleted a match.
-    pub(crate) fn visit_matches(self, mut visit: impl FnMut(&Entry<'_>, Interval)) -> Result<ScanExpiry, ServiceError> {
+    /// only for a condition on them, and counts those in `tally`. Returns whether retention can have deleted a match.
+    pub(crate) fn visit_matches(
+        self,
+        tally: &mut FieldTally,
+        mut visit: impl FnMut(&Entry<'_>, Interval),
+    ) -> Result<ScanExpiry, ServiceError> {
         // A read from the archive can be later than the search of the index.
         let has_tombstone = self.records.iter().flatten().any(StoredRecord::is_tombstone);
         let mut expiry =
             if has_tombstone { ScanExpiry::from_times(self.times, &self.filter) } else { ScanExpiry::Absent };
         let (StreamFilter { filter, window, .. }, mut decoded) = (&self.filter, DecodedSegment::default());
+        // Records can overlap each other. In a forked stream, equal sequences are of different entries.
+        let (mut tallied, mut repeated_tally) = (SequenceSet::default(), FieldTally::default());
         for record in self.records.iter().flatten().filter(|record| !record.is_tombstone()) {
             let segment = Segment::parse(record.segment.clone())?;
             if filter.needs_payload() {
@@ -532,9 +554,15 @@ impl Candidates {
                 if filter.needs_payload() && payload.is_none() {
                     expiry = expiry.max(ScanExpiry::from_times([event_interval; 2], &self.filter));
                 }
-                if filter.matches_payload(payload.unwrap_or_default()) {
+                let tally = if tallied.contains(header.sequence) { &mut repeated_tally } else { &mut *tally };
+                if !filter.needs_payload()
+                    || payload.is_some_and(|it| filter.matches_payload(entry.event_type, it, tally))
+                {
                     visit(&entry, interval);
                 }
+            }
+            if !filter.fields.is_empty() && !self.filter.is_forked {
+                tallied.insert(segment.sequences);
             }
         }
         Ok(expiry)

@@ -11,6 +11,7 @@ use serde::Serialize;
 use tokio::sync::watch;
 
 use crate::count::{CountField, CountTable, Counter, Counts};
+use crate::field_tally::{FieldCounts, FieldTally};
 use crate::filter::EventFilter;
 use crate::{EventList, QueryError};
 
@@ -70,6 +71,8 @@ pub(crate) struct SearchFields {
     pub(crate) possibly_incomplete: Vec<UnsearchedRobot>,
     #[serde(flatten)]
     pub(crate) counts: Option<Counts>,
+    #[serde(flatten)]
+    field_counts: Option<FieldCounts>,
     pub(crate) event_sites: Vec<String>,
 }
 
@@ -195,36 +198,46 @@ impl Search {
         let Selection { zones, near, .. } = self.selections[0].clone();
         answer.check_zone_names(&zones).map_err(|error| QueryError::InvalidInput(error.to_string()))?;
         let is_in_area = Selection { zones, near, ..outer }.check_inside(&answer.get_header().selection).is_ok();
-        let summary = answer.get_summary();
-        let is_omitted = |robot: &&String| {
-            !is_in_area && self.selections[0].accepts_robot(robot) && summary.selected.binary_search(robot).is_err()
-        };
-        let robots = summary.covered.iter().chain(summary.incomplete.iter().map(|span| &span.robot));
-        self.search_bundle(answer, robots.filter(is_omitted))
+        self.search_bundle(answer, is_in_area, None)
     }
 
-    /// Like [`Self::answer_from`], also for a selection of which the bundle has only context.
+    /// Like [`Self::answer_from`] without an area, also for a selection of which the bundle has only context.
     pub fn search_listed_events(&self, answer: &Answer) -> Result<EventList, QueryError> {
-        self.search_bundle(answer, std::iter::empty())
+        let (selection, own_selection) = (&self.selections[0], &answer.get_header().selection);
+        let robots =
+            selection.robots.iter().filter(|robot| answer.get_summary().selected.binary_search(robot).is_err());
+        let types = selection.types.iter().filter(|event_type| !own_selection.accepts_type(event_type));
+        let label = "This bundle does not select these, so only its context was searched";
+        let warning = Warning::from_names(WarningKind::OutsideBundle, label, &Vec::from_iter(robots.chain(types)));
+        self.search_bundle(answer, false, warning)
     }
 
-    fn search_bundle<'a>(
+    /// `is_in_area` says that no robot outside the bundle's area can have a match.
+    fn search_bundle(
         &self,
         answer: &Answer,
-        omitted_robots: impl Iterator<Item = &'a String>,
+        is_in_area: bool,
+        warning: Option<Warning>,
     ) -> Result<EventList, QueryError> {
         let (header, selection) = (answer.get_header(), &self.selections[0]);
         let spans = (answer.get_summary().incomplete.iter())
             .filter(|it| selection.accepts_robot(&it.robot) && it.from <= selection.to && selection.from <= it.to);
         let reasons = spans.map(|span| (span.robot.clone(), span.reason)).collect();
         let mut fields = SearchFields::new(&header.site.time_zone, reasons, false, answer);
-        omitted_robots.for_each(|robot| fields.add_robot(robot, "not_in_bundle"));
+        fields.warnings.extend(warning);
+        let summary = answer.get_summary();
+        for robot in summary.covered.iter().chain(summary.incomplete.iter().map(|span| &span.robot)) {
+            if !is_in_area && selection.accepts_robot(robot) && summary.selected.binary_search(robot).is_err() {
+                fields.add_robot(robot, "not_in_bundle");
+            }
+        }
         fields.unknown_types = selection.list_absent_types(answer.get_robots());
         let filters = [self.create_filter(selection, &header.maps, &BTreeSet::new())];
-        let matches = self.filter_events(answer, &filters, answer.events(), &mut fields)?;
+        let mut tally = FieldTally::default();
+        let matches = self.filter_events(answer, &filters, answer.events(), &mut fields, &mut tally)?;
         let mut counts = CountTable::default();
         self.count_events(&matches, &[&header.site.time_zone], &mut counts)?;
-        Ok(self.create_list(fields, matches, counts))
+        Ok(self.create_list(fields, matches, counts, &tally))
     }
 
     /// Adds `matches` to `counts`, if this search counts. `time_zones` has one element per selection.
@@ -252,13 +265,14 @@ impl Search {
     }
 
     /// Returns those of `events` that match. `filters` has one element per selection.
-    /// It names in `fields` each robot of which a payload that it needs is withheld.
+    /// It names in `fields` each robot of which a payload that it needs is withheld, and counts the others in `tally`.
     pub(crate) fn filter_events<'a>(
         &'a self,
         answer: &'a Answer,
         filters: &[EventFilter],
         events: impl Iterator<Item = Event<'a>>,
         fields: &mut SearchFields,
+        tally: &mut FieldTally,
     ) -> Result<Vec<SiteEvent<'a>>, QueryError> {
         let (mut matches, mut payloads) = (Vec::new(), answer.payload_reader());
         for event in events {
@@ -278,7 +292,7 @@ impl Search {
                 if payload.is_none() {
                     fields.add_robot(event.robot(), "redacted");
                 }
-                if !payload.is_some_and(|payload| filter.matches_payload(payload)) {
+                if !payload.is_some_and(|payload| filter.matches_payload(event.event_type(), payload, tally)) {
                     continue;
                 }
             }
@@ -293,6 +307,7 @@ impl Search {
         mut fields: SearchFields,
         mut matches: Vec<SiteEvent<'_>>,
         counts: CountTable,
+        tally: &FieldTally,
     ) -> EventList {
         match &self.output {
             &SearchOutput::Events { limit, is_newest_first } => {
@@ -306,6 +321,11 @@ impl Search {
                 matches.clear();
                 fields.counts = Some(counts.into_counts(count_fields));
             }
+        }
+        if !self.filter.fields.is_empty() {
+            let (field_counts, warnings) = tally.describe_conditions(&self.filter.fields);
+            fields.field_counts = Some(field_counts);
+            fields.warnings.extend(warnings);
         }
         fields.add_warnings();
         fields.sites = self.selections.iter().map(|selection| selection.site.clone()).collect();

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::QueryError;
 use crate::count::{CountField, CountTable};
 use crate::count_service::{CountMatches, CountedStream};
+use crate::field_tally::{FieldTally, ScanTallies};
 use crate::filter::EventFilter;
 use crate::scan::{BestMatches, Scan, ScannedRobot, StreamScan};
 use crate::scan_expiry::ScanExpiry;
@@ -35,6 +36,9 @@ pub(crate) struct ScanOutcome {
     /// If `best` has the first matches: a lower bound on the `hlc` of all others.
     pub(crate) min_omitted_hlc: u64,
     pub(crate) counts: CountTable,
+    /// What the field conditions met, in a count and in a scan for events.
+    pub(crate) counted_fields: FieldTally,
+    pub(crate) scanned_fields: ScanTallies,
     /// The entries whose matches `counts` lacks, since they need the query's evaluation.
     pub(crate) deferred: StreamSequences,
     /// The entries whose matches are in `counts`.
@@ -84,6 +88,8 @@ impl Session {
             best: BestMatches { matches: Vec::new(), limit, is_newest_first },
             min_omitted_hlc: u64::MAX,
             counts: CountTable::default(),
+            counted_fields: FieldTally::default(),
+            scanned_fields: ScanTallies::default(),
             deferred: StreamSequences::new(),
             tallied: StreamSequences::new(),
             reasons: BTreeMap::new(),
@@ -228,6 +234,11 @@ impl SiteScan<'_> {
             let mut outcome = self.outcome.lock();
             let min_hlc = outcome.best.add(matches).min(outcome.min_omitted_hlc);
             outcome.min_omitted_hlc = streams.iter().map(|scan| scan.min_omitted_hlc).fold(min_hlc, u64::min);
+            for scan in &streams {
+                for (sequences, tally) in &scan.field_tallies {
+                    outcome.scanned_fields.add_block(scan.stream, node, *sequences, tally);
+                }
+            }
             drop(outcome);
             streams.iter().for_each(|scan| self.note_expiry(group, scan.stream.robot, scan.expiry));
             replies.push((node, streams));
@@ -289,6 +300,7 @@ impl SiteScan<'_> {
                     self.note_expiry(group, stream.robot, count.expiry);
                     let (robot, outcome) = (&group.robots[&stream.robot].name, &mut *self.outcome.lock());
                     outcome.counts.add_tally(fields, &group.site.name, robot, count.tally)?;
+                    outcome.counted_fields.add_tally(&count.field_tally);
                     let counted = sequences.subtract(&count.remainder).subtract(&count.unreadable);
                     let tallied = counted.intersect(&count.tallied.into_iter().collect()).subtract(&count.deferred);
                     insert_sequences(&mut outcome.tallied, stream, &tallied);

@@ -487,6 +487,13 @@ pub struct SearchResponse {
     #[serde(default)]
     #[schema(value_type = Vec<Object>)]
     pub counts: Vec<serde_json::Value>,
+    /// With `fields`: the payloads that met every other condition.
+    pub searched_payload_count: Option<u64>,
+    /// With `fields`: those of them that are not JSON, and so can hide a match.
+    pub undecodable_payload_count: Option<u64>,
+    /// With `fields`: the paths that none of them has.
+    #[serde(default)]
+    pub unknown_fields: Vec<String>,
     /// The site of each element of `events`.
     #[serde(default)]
     pub event_sites: Vec<String>,

@@ -37,6 +37,8 @@ pub enum WarningKind {
     UnlocatedRobotsOmitted,
     /// The bundle is the proof of a path, and has no window.
     PathWithoutCoverage,
+    /// A search names a robot or a type of which a bundle has only context.
+    OutsideBundle,
     /// A search ended before it had read its range.
     TimedOut,
     /// A search could not evaluate a field condition on some payloads.
@@ -59,6 +61,8 @@ pub enum WarningKind {
     UnknownType,
     /// No searched payload has the field of a condition.
     UnknownField,
+    /// In every searched payload, a field has another type than the value of its condition.
+    IncomparableField,
     /// The order through omitted events is in doubt.
     OrderUnconfirmed,
     /// A path shows the order of recording, from which the order of the events can differ.
@@ -89,6 +93,7 @@ impl WarningKind {
             | Self::ForkAbsenceUnconfirmed
             | Self::UnlocatedRobotsOmitted
             | Self::PathWithoutCoverage
+            | Self::OutsideBundle
             | Self::TimedOut
             | Self::PayloadsUndecodable
             | Self::AncestryIncomplete
@@ -101,6 +106,7 @@ impl WarningKind {
             | Self::NotInSite
             | Self::UnknownType
             | Self::UnknownField
+            | Self::IncomparableField
             | Self::OrderUnconfirmed
             | Self::RecordingOrderOnly
             | Self::PathHasOmissions

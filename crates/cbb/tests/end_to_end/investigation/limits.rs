@@ -255,7 +255,11 @@ async fn resolves_citations_whose_targets_are_too_many_to_list() {
     let selection = format!("{} --robot cart", close_window(&cluster, start, &["cart"]).await);
     let export = cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
     let omitted_count = &run_query(&cluster, OFFLINE).await["omitted_context_count"];
-    assert!(export.stderr.contains(&format!("\n{omitted_count} citations are of causes")), "{}", export.stderr);
+    assert!(
+        export.stderr.contains(&format!("the cited event of {omitted_count} resolved citations")),
+        "{}",
+        export.stderr
+    );
 
     for options in [&selection, OFFLINE, &format!("{selection} --all-context")] {
         let answer = run_query(&cluster, options).await;

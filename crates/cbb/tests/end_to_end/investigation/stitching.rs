@@ -95,7 +95,7 @@ async fn large_bundle_has_each_citations_status_and_the_causes_of_urgent_and_rar
     wait_for_pending(&cluster, 1).await;
 
     let export = cluster.run(&format!("export {selection} --robot cart --output cart.cbb")).await.assert_success();
-    assert!(export.stderr.contains("citations are of causes that the bundle leaves out"), "{export:?}");
+    assert!(export.stderr.contains("which only the recorder attests"), "{export:?}");
     assert_eq!(std::fs::read(cluster.get_path("cart.cbb")).unwrap()[b"cbb bundle\n".len() + 1], 6, "it has no parts");
     let answer = run_query(&cluster, "--bundle cart.cbb --trust-root cluster/trust-root.json").await;
     let events = || answer["events"].as_array().unwrap().iter();

@@ -54,3 +54,35 @@ async fn findings_name_a_failed_follower_and_do_not_doubt_the_registry() {
     assert!(!output.stderr.contains("registry"), "{output:?}");
     assert_eq!(list_kinds(&output.parse_json()), ["nodes_unavailable"]);
 }
+
+#[tokio::test]
+async fn field_search_counts_what_it_cannot_evaluate_online_and_offline() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let start = Timestamp::now();
+    let pair = [
+        json!({"type": "sonar", "payload": r#"{"range": 30}"#}),
+        json!({"type": "lidar", "payload_base64": "AAEAAAAA8EE="}),
+    ];
+    record_with(&cluster, "cart", "", &Vec::from_iter(pair.iter().cycle().take(3000).cloned())).await;
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+
+    for source in [&selection, OFFLINE].map(|source| [source.to_owned(), format!("{source} --count")]).as_flattened() {
+        for (conditions, expected_status, expected_counts, expected_kinds) in [
+            ("--field range>99", 3, json!([3000, 1500, []]), &["payloads_undecodable"][..]),
+            ("--field range>99 --type sonar", 0, json!([1500, 0, []]), &[]),
+            ("--field rnage>1 --type sonar", 0, json!([1500, 0, ["rnage"]]), &["unknown_field"]),
+            ("--field range=30m --type sonar", 0, json!([1500, 0, []]), &["incomparable_field"]),
+        ] {
+            let command = format!("search {source} {conditions} --format json --require-complete");
+            let output = cluster.run(&command).await;
+            let found: Value = serde_json::from_str(&output.stdout).unwrap();
+            let counts =
+                ["searched_payload_count", "undecodable_payload_count", "unknown_fields"].map(|key| &found[key]);
+            assert_eq!((output.status, json!(counts)), (expected_status, expected_counts), "{command}");
+            assert_eq!(list_kinds(&found), expected_kinds, "{command}");
+            assert_eq!(output.stderr.lines().count(), expected_kinds.len(), "{command}");
+        }
+        cluster.run(&format!("search {source} --field range>1,5")).await.assert_error(2, "not a number");
+    }
+}
