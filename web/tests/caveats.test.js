@@ -15,9 +15,12 @@ describe("caveats", () => {
     await waitForText(page, "No urgent events");
     await page.route("**/v1/search", async (route) => {
       const json = await (await route.fetch()).json();
-      await route.fulfill({
-        json: { ...json, possibly_incomplete: [{ robot: "cart", reason: "replicas_unavailable" }] },
-      });
+      const warning = {
+        kind: "robots_incomplete",
+        severity: "incomplete",
+        message: "The record of 1 robot is incomplete.",
+      };
+      await route.fulfill({ json: { ...json, warnings: [...json.warnings, warning] } });
     });
     await page.reload();
     await waitForText(page, "The record of 1 robot is incomplete");
@@ -64,7 +67,8 @@ describe("caveats", () => {
     createSite("defects", []);
     const page = await openRoute(test, "/fleet", { site: "defects" });
     const findings = Array(101).fill({ kind: "gap", robot: "cart", detail: "", blames_robot: false });
-    const json = { findings, limits_reached: [{ robot: "cart", kind: "gap" }] };
+    const message = "Further gap findings of cart are not recorded.";
+    const json = { findings, warnings: [{ kind: "finding_limit_reached", severity: "incomplete", message }] };
     await page.route("**/v1/findings?*", (route) => route.fulfill({ json }));
     await page.reload();
     await waitForText(page, "These are only the latest 100 of 101");

@@ -57,7 +57,7 @@ describe("an open page", () => {
       const body = await (await route.fetch({ headers })).body();
       const headerEnd = 4 + body.readUInt32LE();
       const header = JSON.parse(body.toString("utf8", 4, headerEnd));
-      Object.assign(header, { caveats: ["Unconfirmed."], summary: { ...header.summary, registry_confirmed: false } });
+      header.summary.warnings.push({ kind: "order_unconfirmed", severity: "caution", message: "Unconfirmed." });
       // The columns start at a multiple of 8 bytes.
       const [text, prefix] = [JSON.stringify(header), Buffer.alloc(4)];
       const paddedText = text.padEnd(Math.ceil(text.length / 8) * 8 + 4);

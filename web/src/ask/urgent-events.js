@@ -2,11 +2,11 @@
 
 import { postJson } from "../core/api.js";
 import { Flag, formatEventLink, labelEvent } from "../core/events.js";
-import { formatCount } from "../core/format.js";
 import { DAY_MS, formatRfc3339, HOUR_MS, SiteClock } from "../core/time.js";
 import { AsyncRegion } from "../ui/async-region.js";
 import { tags } from "../ui/dom.js";
 import { renderEventLabel } from "../ui/event-label.js";
+import { renderWarnings } from "../ui/warning-list.js";
 import { createSwitch, renderState } from "../ui/widgets.js";
 
 /** @import { SearchResult, Site } from "../core/api-types.js" */
@@ -29,7 +29,7 @@ async function renderList(site, dayCount, signal) {
     const label = labelEvent(event);
     const contents = renderEventLabel(
       { ...label, flags: label.flags & ~Flag.URGENT },
-      clock.formatNear(label.time, now, 0),
+      clock.formatEventTime(label, now, 0),
       event.zone,
     );
     return li(
@@ -37,18 +37,14 @@ async function renderList(site, dayCount, signal) {
     );
   });
   // No robot is sealed past the present, which hides nothing that has reached the recorder.
-  const robotCount = result.possibly_incomplete.filter(({ reason }) => reason !== "not_sealed").length;
-  const warnings = [
-    result.timed_out && "The search timed out; there may be more.",
-    robotCount > 0 && `The record of ${formatCount(robotCount, "robot")} is incomplete; there may be more.`,
-  ].filter(Boolean);
+  const warnings = result.warnings.filter(({ kind }) => kind !== "robots_not_sealed");
   if (items.length === 0 && warnings.length === 0) {
     return renderState("No urgent events", "None has reached the recorder in this period.");
   }
   return [
     ul(items),
     result.truncated && p({ class: "hint" }, `These are only the latest ${EVENT_LIMIT}.`),
-    warnings.length > 0 && p({ class: "callout warning" }, warnings.join(" ")),
+    renderWarnings(warnings),
   ];
 }
 

@@ -27,6 +27,7 @@
  * @typedef {{name: string, time_zone: string, zones: string[], robot_count: number}} Site
  * @typedef {{robot: string, reason: string, from: string, to: string, last_zone: string | null}} MissingSpan
  * @typedef {{kind: string, robot: string | null, detail: string, blames_robot: boolean}} Finding
+ * @typedef {{kind: string, severity: "incomplete" | "caution" | "note", message: string}} Warning
  * @typedef {{robot: string, vehicle: string | null, pose: {x: number, y: number, heading: number}}} LastPose
  */
 
@@ -40,7 +41,7 @@
  * @property {number | null} [delay_max_ns]
  *
  * @typedef {{robot: string, type: string, count: number, earliest: string, last_event: string}} Fold
- * @typedef {{events: EventRow[], folded: Fold[], search_complete: boolean, truncated: boolean}} Ancestors
+ * @typedef {{events: EventRow[], folded: Fold[], truncated: boolean, warnings: Warning[]}} Ancestors
  */
 
 /**
@@ -54,15 +55,10 @@
  * @property {string[]} elsewhere
  * @property {string[]} unlocated
  * @property {LastPose[]} last_poses
- * @property {string[]} not_in_site
- * @property {string[]} unknown_types
  * @property {MissingSpan[]} incomplete
  * @property {Finding[]} findings
  * @property {number} event_count
- * @property {number} omitted_context_count
- * @property {boolean} registry_confirmed
- * @property {boolean} fork_absence_confirmed
- * @property {boolean} order_confirmed
+ * @property {Warning[]} warnings
  */
 
 /**
@@ -95,9 +91,7 @@
  * @typedef {object} SearchResult
  * @property {EventRow[]} events
  * @property {boolean} truncated
- * @property {boolean} timed_out
- * @property {string[]} unknown_types
- * @property {{robot: string, reason: string}[]} possibly_incomplete
+ * @property {Warning[]} warnings
  */
 
 /**

@@ -1,9 +1,13 @@
 // Instants, in milliseconds since the Unix epoch, and their text in a site's time zone.
 
+import { formatDuration } from "./format.js";
+
 export const HOUR_MS = 3_600_000;
 export const DAY_MS = 24 * HOUR_MS;
 /** The API sends the limits of 64-bit nanoseconds for a bound that does not exist. */
 const MAX_BOUNDED_MS = 9.2e12;
+/** A list gives one time alone if the true time is at most this far from it. */
+const MAX_UNSTATED_ERROR_MS = 1000;
 
 /**
  * Keeps the microseconds, which `Date.parse` drops.
@@ -53,6 +57,26 @@ export class SiteClock {
     this.#format = new Intl.DateTimeFormat("sv-SE", { timeZone, dateStyle: "short", timeStyle: "medium" });
   }
 
+  /**
+   * Returns how far the site's clock is ahead of UTC at `time`.
+   * @param {number} time
+   */
+  getOffset(time) {
+    if (!isBounded(time)) return 0;
+    const wholeSeconds = Math.floor(time / 1000) * 1000;
+    return Date.parse(`${this.#format.format(wholeSeconds).replace(" ", "T")}Z`) - wholeSeconds;
+  }
+
+  /**
+   * Returns the first instant at which the site's clock has reached `localTime`.
+   * @param {number} localTime The reading of that clock, as if it were in UTC.
+   */
+  convertLocalTime(localTime) {
+    const [before, after] = [-DAY_MS, DAY_MS].map((shift) => localTime - this.getOffset(localTime + shift));
+    const isExact = (/** @type {number} */ time) => time + this.getOffset(time) === localTime;
+    return !isExact(before) && isExact(after) ? after : before;
+  }
+
   /** @param {number} time */
   formatDate(time) {
     return this.#format.format(time).split(" ")[0];
@@ -80,5 +104,22 @@ export class SiteClock {
   formatNear(time, referenceTime, fractionDigits = 3) {
     const needsDate = isBounded(time) && this.formatDate(time) !== this.formatDate(referenceTime);
     return `${needsDate ? `${this.formatDate(time)} ` : ""}${this.formatTime(time, fractionDigits)}`;
+  }
+
+  /**
+   * Like `formatNear`, and says so if the time of `event` is uncertain.
+   * @param {{time: number, earliest: number, latest: number}} event
+   * @param {number} referenceTime
+   * @param {number} [fractionDigits]
+   */
+  formatEventTime({ time, earliest, latest }, referenceTime, fractionDigits = 3) {
+    const formatRoughly = (/** @type {number} */ instant) => this.formatNear(instant, referenceTime, 0);
+    const [hasStart, hasEnd] = [earliest, latest].map(isBounded);
+    if (!hasStart && !hasEnd) return "time unknown";
+    if (!hasStart) return `before ${formatRoughly(Math.ceil(latest / 1000) * 1000)}`;
+    if (!hasEnd) return `after ${formatRoughly(earliest)}`;
+    const errorMs = Math.max(time - earliest, latest - time);
+    if (errorMs > MAX_UNSTATED_ERROR_MS) return `${formatRoughly(time)} ± ${formatDuration(errorMs)}`;
+    return this.formatNear(time, referenceTime, fractionDigits);
   }
 }

@@ -4,15 +4,17 @@ import { getJson } from "../core/api.js";
 import { formatBytes } from "../core/format.js";
 import { formatSelectionLink } from "../core/route.js";
 import { parseTime, SiteClock, sleep } from "../core/time.js";
+import { isComplete } from "../core/warnings.js";
 import { AsyncRegion } from "../ui/async-region.js";
 import { setChildren, tags } from "../ui/dom.js";
 import { renderFindings } from "../ui/findings.js";
 import { findSite, renderMissingSite, renderSiteField } from "../ui/site-field.js";
+import { renderWarnings } from "../ui/warning-list.js";
 import { renderState } from "../ui/widgets.js";
 import { createRobotTable } from "./robot-table.js";
 
 /**
- * @import { Caller, Finding, Site } from "../core/api-types.js"
+ * @import { Caller, Finding, Site, Warning } from "../core/api-types.js"
  * @import { RobotStatus, RobotStatusList } from "./robot-table.js"
  */
 
@@ -40,19 +42,17 @@ function renderTotals(robots) {
  * @param {AbortSignal} signal
  */
 async function renderLatestFindings(site, signal) {
-  /** @type {{findings: Finding[], limits_reached?: {robot: string | null, kind: string}[]}} */
-  const { findings, limits_reached: limits = [] } = await getJson("findings", { site: site.name }, signal);
-  if (findings.length === 0) return renderState("No findings", "The recorder has detected no defect at this site.");
-  const caveats = limits.map(
-    ({ robot, kind }) => `Further ${kind} findings of ${robot ?? "no robot"} are not recorded.`,
-  );
-  if (findings.length > FINDING_LIMIT) {
-    caveats.push(
-      `These are only the latest ${FINDING_LIMIT} of ${findings.length}. The command cbb findings lists all.`,
-    );
+  /** @type {{findings: Finding[], warnings: Warning[]}} */
+  const { findings, warnings } = await getJson("findings", { site: site.name }, signal);
+  if (findings.length === 0 && isComplete(warnings)) {
+    return renderState("No findings", "The recorder has detected no defect at this site.");
   }
+  const limitText = `These are only the latest ${FINDING_LIMIT} of ${findings.length}. The command cbb findings lists all.`;
   return [
-    caveats.map((text) => p({ class: "callout warning" }, text)),
+    renderWarnings(warnings),
+    findings.length === 0 &&
+      renderState("Findings not confirmed", "The nodes that answered know of no defect at this site."),
+    findings.length > FINDING_LIMIT && p({ class: "callout warning" }, limitText),
     renderFindings(findings.slice(-FINDING_LIMIT).reverse()),
   ];
 }
@@ -74,17 +74,22 @@ export async function renderFleetPage(caller, parameters, signal) {
   const [totals, updateTime] = [div({ class: "totals" }), p({ class: "muted" })];
   const table = createRobotTable({ site: site.name, clock, hasLinks: caller.can_investigate }, parameters);
   const findings = new AsyncRegion(div(), signal);
-  let shownFindingCount = -1;
+  const warningList = div({ class: "warning-list" });
+  let shownFindingsKey = "";
   const refreshStatus = async () => {
     /** @type {RobotStatusList} */
     const list = await getJson("robots/status", { site: site.name }, signal);
     setChildren(totals, renderTotals(list.robots));
-    setChildren(updateTime, `As of ${clock.formatTime(parseTime(list.time), 0)}, ${site.time_zone}`);
+    const time = `${clock.formatTime(parseTime(list.time), 0)}, ${site.time_zone}`;
+    const outdatedBadge = span({ class: "badge warning" }, `▲ Possibly outdated. Asked at ${time}`);
+    setChildren(updateTime, isComplete(list.warnings) ? `As of ${time}` : outdatedBadge);
+    setChildren(warningList, renderWarnings(list.warnings));
     table.showRobots(list);
     const findingCount = list.robots.reduce((total, robot) => total + robot.finding_count, 0);
-    if (caller.can_read_findings && findingCount !== shownFindingCount)
+    const findingsKey = JSON.stringify([findingCount, list.warnings]);
+    if (caller.can_read_findings && findingsKey !== shownFindingsKey)
       findings.load("Loading", (signal) => renderLatestFindings(site, signal));
-    shownFindingCount = findingCount;
+    shownFindingsKey = findingsKey;
   };
   const keepRefreshing = async () => {
     while (await sleep(REFRESH_INTERVAL_MS, signal)) {
@@ -99,6 +104,7 @@ export async function renderFleetPage(caller, parameters, signal) {
   return div(
     { class: "page fleet" },
     div({ class: "page-heading row" }, div(h1("Fleet"), updateTime), renderSiteField(sites, site, formatLink)),
+    warningList,
     totals,
     table.element,
     caller.can_read_findings &&

@@ -7,7 +7,10 @@ import { formatRfc3339, parseTime } from "../core/time.js";
 import { setChildren, tags } from "../ui/dom.js";
 import { renderState } from "../ui/widgets.js";
 
-/** @import { SiteClock } from "../core/time.js" */
+/**
+ * @import { Warning } from "../core/api-types.js"
+ * @import { SiteClock } from "../core/time.js"
+ */
 
 /**
  * @typedef {object} RobotStatus
@@ -23,7 +26,7 @@ import { renderState } from "../ui/widgets.js";
  * @property {number} finding_count
  */
 
-/** @typedef {{time: string, robots: RobotStatus[]}} RobotStatusList */
+/** @typedef {{time: string, robots: RobotStatus[], warnings: Warning[]}} RobotStatusList */
 /** @typedef {{site: string, clock: SiteClock, hasLinks: boolean}} TableOptions */
 
 const { a, button, div, h2, input, section, span, table, tbody, td, th, thead, tr } = tags;
@@ -98,7 +101,7 @@ function renderRow(robot, { site, clock, hasLinks, now }) {
  */
 export function createRobotTable(options, parameters) {
   const store = new Store({
-    list: /** @type {RobotStatusList} */ ({ time: "", robots: [] }),
+    list: /** @type {RobotStatusList} */ ({ time: "", robots: [], warnings: [] }),
     filter: parameters.get("filter") ?? "",
     sort: Object.keys(SORT_KEYS).find((name) => name === parameters.get("sort")) ?? "Connection",
     rowLimit: PAGE_ROW_COUNT,

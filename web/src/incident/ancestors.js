@@ -5,6 +5,7 @@ import { formatReference, labelEvent } from "../core/events.js";
 import { formatCount } from "../core/format.js";
 import { AsyncRegion } from "../ui/async-region.js";
 import { tags } from "../ui/dom.js";
+import { renderWarnings } from "../ui/warning-list.js";
 import { describeDelay } from "./delay.js";
 import { createRowRenderer } from "./event-row.js";
 
@@ -71,12 +72,10 @@ async function renderList(incident, request, signal) {
   /** @type {Ancestors} */
   const ancestors = await postJson("explain", { ...request, limit: ANCESTOR_LIMIT }, signal);
   const { events, folded, truncated } = ancestors;
-  const caveat =
-    !ancestors.search_complete &&
-    p({ class: "callout warning" }, "Causes may be missing: not every earlier or cited event could be read.");
+  const warnings = renderWarnings(ancestors.warnings);
   if (events.length === 1) {
     const noun = request.since || request.types.length > 0 ? "such event" : "earlier event";
-    return [p({ class: "muted" }, `No ${noun} is known to have led to this one.`), caveat];
+    return [p({ class: "muted" }, `No ${noun} is known to have led to this one.`), warnings];
   }
   const renderRow = createRowRenderer(incident);
   const rows = events.slice(0, -1).reverse();
@@ -91,7 +90,7 @@ async function renderList(incident, request, signal) {
   const folds = folded.map((fold) => renderFold(incident, fold, events.map(formatReference), signal));
   const note =
     truncated && p({ class: "hint" }, "There can be more. Choose a period or a type, or select one of these.");
-  return [ul({ "aria-label": "What led to it" }, items, folds), note, caveat];
+  return [ul({ "aria-label": "What led to it" }, items, folds), note, warnings];
 }
 
 /** @type {WeakMap<AbortSignal, {element: HTMLElement, region: AsyncRegion}>} */

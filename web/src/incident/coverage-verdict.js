@@ -4,13 +4,14 @@ import { postRequest } from "../core/api.js";
 import { formatCount, formatDuration } from "../core/format.js";
 import { MISSING_REASONS } from "../core/terms.js";
 import { parseTime } from "../core/time.js";
+import { isComplete } from "../core/warnings.js";
 import { tags } from "../ui/dom.js";
 import { showNotification } from "../ui/notification.js";
+import { renderWarnings } from "../ui/warning-list.js";
 import { renderActionButton } from "../ui/widgets.js";
 import { listRobots } from "./loading.js";
 
 /**
- * @import { Summary } from "../core/api-types.js"
  * @import { Verdict } from "./coverage.js"
  * @import { Incident } from "./state.js"
  */
@@ -19,18 +20,6 @@ const { details, div, p, span, strong, table, tbody, td, th, thead, tr } = tags;
 
 /** The browser's clock can be behind by this much. */
 const CLOCK_MARGIN_MS = 600_000;
-
-/** @param {Summary} summary */
-function hasNoRobots({ covered, incomplete }) {
-  return covered.length + incomplete.length === 0;
-}
-
-/** @param {Incident} incident */
-function listCaveats({ store }) {
-  const { summary, caveats } = store.state.timeline.header;
-  const isFuture = parseTime(summary.from) > Date.now() + CLOCK_MARGIN_MS;
-  return isFuture ? [...caveats, "The window is in the future. Check the date."] : caveats;
-}
 
 /** @param {Incident} incident */
 function renderMissingSpans({ store, clock }) {
@@ -79,26 +68,26 @@ function renderRobotList(title, robots) {
  */
 export function describeCoverage(incident) {
   const { summary } = incident.store.state.timeline;
-  const [incomplete, caveats, elsewhere] = [
-    listRobots(summary.incomplete),
-    listCaveats(incident),
-    new Set(summary.elsewhere),
-  ];
+  const [{ warnings }, incomplete, elsewhere] = [summary, listRobots(summary.incomplete), new Set(summary.elsewhere)];
+  const isFuture = parseTime(summary.from) > Date.now() + CLOCK_MARGIN_MS;
   const present = summary.covered.filter((robot) => !elsewhere.has(robot));
   const covered = `${formatCount(summary.covered.length, "robot")} covered`;
-  const isComplete = incomplete.length === 0 && caveats.length === 0;
-  const caveatTitle = hasNoRobots(summary) ? "No robots in this window" : "Coverage has caveats";
+  const isUnqualified = !isFuture && warnings.every(({ severity }) => severity === "note");
+  const cautionTitle = warnings.some(({ kind }) => kind === "no_robots")
+    ? "No robots in this window"
+    : "Coverage has caveats";
+  const caveatTitle = isComplete(warnings) ? cautionTitle : "Coverage not confirmed";
   const problem = incomplete.length > 0 ? `${formatCount(incomplete.length, "robot")} incomplete` : caveatTitle;
   const counts = [
-    !isComplete && covered,
+    !isUnqualified && covered,
     `${summary.selected.length} selected`,
     summary.unlocated.length > 0 && `${summary.unlocated.length} of unknown location`,
     elsewhere.size > 0 && `${elsewhere.size} elsewhere`,
     formatCount(summary.event_count, "event"),
   ];
   return {
-    tone: isComplete ? "success" : "warning",
-    title: isComplete ? `Complete: ${covered}` : problem,
+    tone: isUnqualified ? "success" : "warning",
+    title: isUnqualified ? `Complete: ${covered}` : problem,
     subtitle: counts.filter(Boolean).join(" · "),
     details: [
       div(
@@ -108,13 +97,9 @@ export function describeCoverage(incident) {
         renderRobotList("Location unknown, so possibly in the area", summary.unlocated),
         renderPrioritizeButton(incident),
       ),
-      caveats.map((text) => p({ class: "callout warning" }, text)),
+      isFuture && p({ class: "callout warning" }, "The window is in the future. Check the date."),
+      renderWarnings(warnings),
       renderMissingSpans(incident),
-      summary.omitted_context_count > 0 &&
-        p(
-          { class: "muted" },
-          `The timeline omits ${formatCount(summary.omitted_context_count, "cited event")} of other robots. Select an event to see all that it cites.`,
-        ),
     ],
   };
 }

@@ -22,14 +22,16 @@ export function createRowRenderer({ store, clock }) {
   return (label) => {
     const { timeline } = store.state;
     const index = timeline.findEvent(label.reference);
-    const { time } = index === null ? label : timeline.getLabel(index);
+    const timelineLabel = index === null ? label : timeline.getLabel(index);
+    // A search or an explanation need not have looked up the event's citations.
+    const flags = label.flags | (timeline.citationFlags.get(index ?? -1) ?? 0);
     const number = keyReferences.indexOf(label.reference) + 1;
     const onclick = (/** @type {MouseEvent} */ click) => selectEvent(store, label.reference, click.shiftKey);
     return li(
       button(
         { class: "event-row", "data-key": label.reference, onclick },
         span({ class: label.flags & Flag.URGENT ? "number urgent" : "number" }, number > 0 && number),
-        renderEventLabel(label, clock.formatNear(time, timeline.origin)),
+        renderEventLabel({ ...label, flags }, clock.formatEventTime(timelineLabel, timeline.origin)),
       ),
     );
   };

@@ -4,8 +4,11 @@ import { postRequest } from "../core/api.js";
 import { formatCount } from "../core/format.js";
 import { setChildren, tags } from "../ui/dom.js";
 import { saveFile } from "../ui/download.js";
+import { showNotification } from "../ui/notification.js";
+import { renderWarnings } from "../ui/warning-list.js";
 import { renderActionButton, renderIconButton } from "../ui/widgets.js";
-import { listRobots } from "./loading.js";
+import { reloadIfChanged } from "./loading.js";
+import { describeSavedFile, markIncompleteName, saveBundle } from "./saved-file.js";
 import { listKeyEvents, listKeyReferences } from "./state.js";
 
 /** @import { Incident } from "./state.js" */
@@ -28,14 +31,12 @@ function getBaseName({ selection, clock, store, isPath }) {
 }
 
 /**
- * Saves a bundle, and throws if the node says that it will not verify.
+ * Returns the name of the file in `response`. The proof of a path claims no coverage, so it is not marked.
+ * @param {Incident} incident
  * @param {Response} response
- * @param {string} fileName
  */
-export async function saveBundle(response, fileName) {
-  saveFile(await response.blob(), fileName);
-  const warning = response.headers.get("cbb-log-warning");
-  if (warning) throw new Error(`the file was saved, but does not verify: ${warning}`);
+function chooseBaseName(incident, response) {
+  return incident.isPath ? getBaseName(incident) : markIncompleteName(response, getBaseName(incident));
 }
 
 /**
@@ -47,8 +48,7 @@ async function downloadEvents(incident, format, extension) {
   // CSV has no room for the coverage, so it comes as a first line and is saved beside the file.
   const hasSummaryLine = format === "csv" && !incident.isPath;
   const response = await postRequest("query", { selection: incident.selection, format, summary_line: hasSummaryLine });
-  const suffix = response.headers.get("cbb-incomplete-count") === "0" ? "" : "-incomplete";
-  const fileName = `${getBaseName(incident)}${suffix}.${extension}`;
+  const fileName = `${chooseBaseName(incident, response)}.${extension}`;
   const contents = await response.blob();
   const summaryLength = hasSummaryLine ? new Uint8Array(await contents.arrayBuffer()).indexOf(0x0a) + 1 : 0;
   saveFile(contents.slice(summaryLength), fileName);
@@ -56,6 +56,7 @@ async function downloadEvents(incident, format, extension) {
     const { summary } = JSON.parse(await contents.slice(0, summaryLength).text());
     saveFile(new Blob([JSON.stringify(summary, null, 2)]), `${fileName}.coverage.json`);
   }
+  return response;
 }
 
 /** @param {Incident} incident */
@@ -66,14 +67,23 @@ export function renderExportButton(incident) {
     maxlength: 200,
   });
   const note = textarea({ rows: 3, maxlength: 20_000, placeholder: "Optional. The report marks it as your account." });
-  const [warning, reportDescription] = [div(), p({ class: "muted" })];
+  const [verdict, reportDescription] = [div({ class: "warning-list", role: "status" }), p({ class: "muted" })];
+  const openDialog = () => {
+    setChildren(verdict, !isPath && renderWarnings(store.state.timeline.summary.warnings));
+    element.showModal();
+  };
+  /** The node evaluates the selection again for each file, so the page's verdicts need not be the file's. */
+  const showFileVerdict = (/** @type {Response} */ response) => {
+    if (isPath) return;
+    const { text, contents, warnings } = describeSavedFile(response);
+    setChildren(verdict, contents);
+    if (!element.open) showNotification(text);
+    if (!bundleName && JSON.stringify(warnings) !== JSON.stringify(store.state.timeline.summary.warnings)) {
+      // After a failure, the periodic check reports the error.
+      reloadIfChanged(incident, true).catch(() => {});
+    }
+  };
   store.subscribe(["timeline", "pins"], (state) => {
-    const robots = formatCount(listRobots(state.timeline.missingSpans).length, "incomplete robot");
-    const isIncomplete = state.timeline.missingSpans.length > 0;
-    setChildren(
-      warning,
-      isIncomplete && p({ class: "callout warning" }, `▲ The record has ${robots}. Every export says so.`),
-    );
     const events = formatCount(listKeyEvents(state).length, "key event");
     setChildren(
       reportDescription,
@@ -87,12 +97,17 @@ export function renderExportButton(incident) {
       events: store.state.pins ? listKeyReferences(store.state) : null,
     };
     const response = await postRequest("report", { selection, contents });
-    saveFile(await response.blob(), `${getBaseName(incident)}-report.zip`);
+    saveFile(await response.blob(), `${chooseBaseName(incident, response)}-report.zip`);
+    showFileVerdict(response);
   };
-  const downloadBundle = async () =>
-    saveBundle(await postRequest("export", { selection }), bundleName ?? `${getBaseName(incident)}.cbb`);
+  const downloadBundle = async () => {
+    const response = await postRequest("export", { selection });
+    await saveBundle(response, bundleName ?? `${chooseBaseName(incident, response)}.cbb`).finally(() =>
+      showFileVerdict(response),
+    );
+  };
   const formatButtons = FILE_FORMATS.map(([format, name, extension]) =>
-    renderActionButton(name, () => downloadEvents(incident, format, extension)),
+    renderActionButton(name, () => downloadEvents(incident, format, extension).then(showFileVerdict)),
   );
   /** @type {HTMLDialogElement} */
   const element = dialog(
@@ -104,7 +119,7 @@ export function renderExportButton(incident) {
     ),
     div(
       { class: "sections" },
-      warning,
+      verdict,
       section(
         h3("Report"),
         reportDescription,
@@ -136,5 +151,5 @@ export function renderExportButton(incident) {
       ),
     ),
   );
-  return [button({ class: "primary", onclick: () => element.showModal() }, "Export…"), element];
+  return [button({ class: "primary", onclick: openDialog }, "Export…"), element];
 }

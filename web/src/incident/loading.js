@@ -1,4 +1,4 @@
-// Loads the timeline, and loads it again when data arrives that it was missing.
+// Loads the timeline, and loads it again when the cluster's answer has changed.
 
 import { postJson, postRequest } from "../core/api.js";
 import { Flag } from "../core/events.js";
@@ -20,6 +20,8 @@ const MAX_POLL_INTERVAL_MS = 30_000;
 const POLL_BACKOFF_FACTOR = 1.2;
 /** Keeps a large answer from occupying a node for more than a fifth of the time. */
 const IDLE_TO_BUSY_RATIO = 4;
+/** A fork or a loss can uncover any robot later, so the whole selection is checked too, at most this often. */
+const MIN_FULL_CHECK_INTERVAL_MS = 10_000;
 /** No later upload or salvage adds events to a span with one of these reasons. */
 const FINAL_REASONS = ["overflow", "expired"];
 
@@ -55,12 +57,11 @@ export function listRobots(spans) {
 }
 
 /**
- * Returns counts of what a later answer can settle, apart from missing spans.
+ * Returns counts of what a later answer can settle, and that its summary does not show.
  * @param {Timeline} timeline
  */
-function countOpenItems({ summary, edgeKinds, flags }) {
+function countOpenItems({ edgeKinds, flags }) {
   return [
-    ...[summary.registry_confirmed, summary.fork_absence_confirmed, summary.order_confirmed].map((it) => Number(!it)),
     edgeKinds.reduce((count, kind) => count + Number(kind === EdgeKind.PENDING), 0),
     flags.reduce((count, bits) => count + Number((bits & Flag.UNSAVED) !== 0), 0),
   ];
@@ -79,60 +80,72 @@ function countEvents({ tracks, flags }, robots) {
 }
 
 /**
- * Returns the current timeline if it settles something that `previous` left open, or else `null`.
- * @param {Incident} incident
- * @param {Timeline} previous
- * @param {string[]} robots The incomplete robots whose data can still arrive.
+ * Returns a text that differs for two summaries whose verdicts or events differ.
+ * @param {Summary} summary
  */
-async function fetchChangedTimeline({ selection, signal }, previous, robots) {
+function serializeVerdicts({ covered, selected, unlocated, incomplete, findings, warnings, event_count: eventCount }) {
+  return JSON.stringify([covered, selected, unlocated, incomplete, findings, warnings, eventCount]);
+}
+
+/**
+ * Returns whether the coverage or the events of `robots` differ from those in `timeline`.
+ * @param {Incident} incident
+ * @param {Timeline} timeline
+ * @param {string[]} robots
+ */
+async function haveRobotsChanged({ selection, signal }, timeline, robots) {
   const robotSet = new Set(robots);
-  const hasNewCoverage = (/** @type {Summary} */ current) => {
-    const [before, after] = [previous.summary, current].map(({ incomplete }) =>
-      JSON.stringify(incomplete.filter((span) => robotSet.has(span.robot))),
-    );
-    return before !== after;
-  };
-  const openCounts = countOpenItems(previous);
-  if (!openCounts.some(Boolean)) {
-    if (robots.length === 0) return null;
-    // The coverage of a few robots costs much less than the timeline.
-    /** @type {Summary} */
-    const summary = await postJson("coverage", { selection: { ...selection, robots } }, signal);
-    if (!hasNewCoverage(summary) && summary.event_count === countEvents(previous, robotSet)) return null;
-  }
-  const timeline = await fetchTimeline(selection, signal);
-  const isChanged =
-    hasNewCoverage(timeline.summary) ||
-    timeline.summary.event_count !== previous.summary.event_count ||
-    String(countOpenItems(timeline)) !== String(openCounts);
-  return isChanged ? timeline : null;
+  /** @type {Summary} */
+  const summary = await postJson("coverage", { selection: { ...selection, robots } }, signal);
+  const [before, after] = [timeline.summary, summary].map(({ incomplete }) =>
+    JSON.stringify(incomplete.filter((span) => robotSet.has(span.robot))),
+  );
+  return before !== after || summary.event_count !== countEvents(timeline, robotSet);
 }
 
 /**
  * Reloads the timeline if it has changed, and returns whether it has.
  * @param {Incident} incident
+ * @param {boolean} isFullCheck Whether to check the covered robots too, which costs much more than the incomplete ones.
  */
-async function reloadIfChanged(incident) {
-  const { store } = incident;
-  const previous = store.state.timeline;
+export async function reloadIfChanged(incident, isFullCheck) {
+  const { store, selection, signal } = incident;
+  const [previous, checkedAt] = [store.state.timeline, Date.now()];
   const robots = listRobots(previous.summary.incomplete.filter((span) => !FINAL_REASONS.includes(span.reason)));
-  const timeline = await fetchChangedTimeline(incident, previous, robots);
-  store.update({ timeline: timeline ?? previous, pollCount: store.state.pollCount + 1 });
-  const arrived = robots.filter((robot) => timeline?.summary.covered.includes(robot));
+  const [verdicts, openCounts] = [serializeVerdicts(previous.summary), countOpenItems(previous)];
+  if (!openCounts.some(Boolean)) {
+    const isChanged = isFullCheck
+      ? serializeVerdicts(await postJson("coverage", { selection }, signal)) !== verdicts
+      : robots.length > 0 && (await haveRobotsChanged(incident, previous, robots));
+    if (!isChanged) {
+      if (isFullCheck && store.state.timeline === previous) store.update({ checkedAt });
+      return false;
+    }
+  }
+  const timeline = await fetchTimeline(selection, signal);
+  // Another check can have ended meanwhile.
+  if (store.state.timeline !== previous) return false;
+  const isChanged =
+    serializeVerdicts(timeline.summary) !== verdicts || String(countOpenItems(timeline)) !== String(openCounts);
+  store.update({ timeline: isChanged ? timeline : previous, checkedAt });
+  const arrived = robots.filter((robot) => timeline.summary.covered.includes(robot));
   const subject = arrived.length === 1 ? `${arrived[0]} is` : `${formatCount(arrived.length, "robot")} are`;
   if (arrived.length > 0) showNotification(`${subject} now covered. The timeline is up to date.`);
-  return timeline !== null;
+  return isChanged;
 }
 
 /** @param {Incident} incident */
 export async function watchForChanges(incident) {
+  const { store } = incident;
   let intervalMs = MIN_POLL_INTERVAL_MS;
   while (await sleep(intervalMs, incident.signal)) {
     if (document.hidden) continue;
     const startTime = performance.now();
-    const hasChanged = await reloadIfChanged(incident).catch((error) => {
-      if (!incident.signal.aborted) showNotification(`Could not check for late data: ${error.message}`);
+    const isFullCheck = Math.abs(Date.now() - store.state.checkedAt) >= MIN_FULL_CHECK_INTERVAL_MS;
+    const hasChanged = await reloadIfChanged(incident, isFullCheck).catch((error) => {
+      if (!incident.signal.aborted) showNotification(`Could not check for changes: ${error.message}`);
     });
+    store.update({ pollCount: store.state.pollCount + 1 });
     const nextMs = hasChanged ? MIN_POLL_INTERVAL_MS : Math.min(POLL_BACKOFF_FACTOR * intervalMs, MAX_POLL_INTERVAL_MS);
     const busyMs = Math.min(performance.now() - startTime, MAX_POLL_INTERVAL_MS);
     intervalMs = Math.max(nextMs, IDLE_TO_BUSY_RATIO * busyMs);

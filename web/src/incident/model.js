@@ -1,7 +1,7 @@
 // The response of `POST /v1/timeline`. An event is an index into its columns, which are grouped by
 // track and in chain order within a track. Times are milliseconds from `origin`.
 
-import { Flag, formatReference, HASH_PREFIX_LENGTH } from "../core/events.js";
+import { CitationFlag, Flag, formatReference, HASH_PREFIX_LENGTH } from "../core/events.js";
 import { findLowerBound, findPartitionPoint } from "../core/math.js";
 import { isBounded, parseTime } from "../core/time.js";
 
@@ -28,7 +28,6 @@ import { isBounded, parseTime } from "../core/time.js";
 /**
  * @typedef {object} Header
  * @property {Summary} summary
- * @property {string[]} caveats
  * @property {string} origin
  * @property {string[]} types
  * @property {string[]} time_bases
@@ -73,6 +72,17 @@ export class Timeline {
     this.edgeCauses = columns.edge_cause;
     this.edgeEffects = columns.edge_effect;
     this.edgeKinds = columns.edge_kind;
+
+    /** @type {Map<number, number>} The `CitationFlag` bits of each event that has any. */
+    this.citationFlags = new Map();
+    this.edgeKinds.forEach((kind, edge) => {
+      if (kind < EdgeKind.PENDING) return;
+      const [effect, flag] = [
+        this.edgeEffects[edge],
+        kind === EdgeKind.PENDING ? CitationFlag.PENDING : CitationFlag.BROKEN,
+      ];
+      this.citationFlags.set(effect, (this.citationFlags.get(effect) ?? 0) | flag);
+    });
 
     this.trackIndexes = new Uint32Array(this.flags.length);
     let end = 0;
@@ -143,13 +153,18 @@ export class Timeline {
   getLabel(index) {
     const { robot, actor } = this.getTrack(index);
     const time = this.origin + this.times.causal[index];
+    const [earliest, latest] = [this.earliestOffsets[index], this.latestOffsets[index]].map((offset) =>
+      isBounded(offset) ? time + offset : offset * Infinity,
+    );
     return {
       reference: this.getReference(index),
       robot,
       actor,
       type: this.getType(index),
       time,
-      flags: this.flags[index],
+      earliest,
+      latest,
+      flags: this.flags[index] | (this.citationFlags.get(index) ?? 0),
     };
   }
 
@@ -163,9 +178,7 @@ export class Timeline {
     if (index === null) {
       return { earliest: parseTime(event.earliest), latest: parseTime(event.latest), basis: event.time_basis };
     }
-    const [earliest, latest] = [this.earliestOffsets[index], this.latestOffsets[index]].map((offset) =>
-      isBounded(offset) ? this.origin + this.times.causal[index] + offset : offset * Infinity,
-    );
+    const { earliest, latest } = this.getLabel(index);
     return { earliest, latest, basis: this.header.time_bases[this.timeBasisIndexes[index]] };
   }
 

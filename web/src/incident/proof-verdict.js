@@ -67,7 +67,7 @@ export function watchProof({ store, selection, bundleName, signal: pageSignal },
     try {
       for (const delayMs of [...(bundleName ? [] : RECHECK_DELAYS_MS), null]) {
         const verdict = describeVerification(await postJson("verify", { selection }, signal), bundleName !== null);
-        showVerdict(verdict);
+        showVerdict({ ...verdict, checkedAt: Date.now() });
         if (verdict.tone !== "warning" || delayMs === null || !(await sleep(delayMs, signal))) break;
       }
     } catch (error) {

@@ -6,13 +6,14 @@ import { formatDuration } from "../core/format.js";
 import { TIME_BASES } from "../core/terms.js";
 import { parseTime } from "../core/time.js";
 import { tags } from "../ui/dom.js";
+import { renderWarnings } from "../ui/warning-list.js";
 import { renderActionButton } from "../ui/widgets.js";
 import { fetchEvent } from "./event-details.js";
 import { createRowRenderer } from "./event-row.js";
-import { saveBundle } from "./export-dialog.js";
+import { saveBundle } from "./saved-file.js";
 
 /**
- * @import { EventRow } from "../core/api-types.js"
+ * @import { EventRow, Warning } from "../core/api-types.js"
  * @import { Incident } from "./state.js"
  */
 
@@ -22,7 +23,7 @@ import { saveBundle } from "./export-dialog.js";
  * @property {string | null} time_basis
  * @property {boolean} proven_by_hashes
  * @property {boolean} possibly_delayed
- * @property {boolean} search_complete
+ * @property {Warning[]} warnings
  * @property {("start" | "citation" | "chain" | "chain_with_omissions")[]} edges
  * @property {EventRow[]} path
  */
@@ -34,7 +35,7 @@ const { code, div, h3, li, ol, p, section, span, strong, ul } = tags;
  * @param {EventRow[]} pair The earlier event first, if either is.
  */
 function renderVerdict(response, pair) {
-  const { relation, path, time_basis: timeBasis, search_complete: isSearchComplete } = response;
+  const { relation, path, time_basis: timeBasis, warnings } = response;
   const [earlier, later] = pair.map((event) => [strong(event.type), " of ", span(labelEvent(event).actor)]);
   /** @type {[tone: string, title: string, sentence: (string | (string | HTMLElement)[])[], basis: string]} */
   let verdict = [
@@ -48,7 +49,7 @@ function renderVerdict(response, pair) {
       "warning",
       "Earlier by sequence number only",
       [earlier, " was recorded before ", later, "."],
-      "Entries on the path are missing or were not read, so hashes do not prove it. The gap could hide a fork.",
+      "Hashes do not prove it.",
     ];
   } else if (path.some(isBridged)) {
     verdict = [
@@ -58,14 +59,11 @@ function renderVerdict(response, pair) {
       "The hashes prove the order in which a bridge observed messages. The vehicles signed none of the observed steps.",
     ];
   } else if (response.possibly_delayed || path.some((event) => event.observed)) {
-    const qualification = path.some((event) => event.observed)
-      ? "Observed messages can have been sent in another order than they were recorded in."
-      : "The last event can have been recorded late, so it can have happened first.";
     verdict = [
       "success",
       "✓ Recording order proven by hashes",
       [earlier, " was recorded before ", later, "."],
-      `This depends on no clock. ${qualification}`,
+      "This depends on no clock.",
     ];
   } else if (path.length > 0) {
     verdict = [
@@ -83,13 +81,10 @@ function renderVerdict(response, pair) {
     ];
   }
   const [tone, title, sentence, basis] = verdict;
-  const caveat = !isSearchComplete && " A path may exist through entries that were not searched.";
-  return div(
-    { class: `callout relation ${tone}`, role: "status" },
-    h3(title),
-    p(sentence),
-    p({ class: "hint" }, basis, caveat),
-  );
+  return [
+    div({ class: `callout relation ${tone}`, role: "status" }, h3(title), p(sentence), p({ class: "hint" }, basis)),
+    renderWarnings(warnings),
+  ];
 }
 
 /**

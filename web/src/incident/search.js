@@ -4,9 +4,11 @@ import { postJson } from "../core/api.js";
 import { formatEventLink, labelEvent } from "../core/events.js";
 import { formatCount } from "../core/format.js";
 import { DAY_MS, formatRfc3339, HOUR_MS, parseTime } from "../core/time.js";
+import { isComplete } from "../core/warnings.js";
 import { AsyncRegion } from "../ui/async-region.js";
 import { setChildren, tags } from "../ui/dom.js";
 import { renderEventLabel } from "../ui/event-label.js";
+import { renderWarnings } from "../ui/warning-list.js";
 import { createRowRenderer } from "./event-row.js";
 
 /**
@@ -46,24 +48,10 @@ function buildRequest({ selection }, { text, field, type, robot, period }) {
 }
 
 /**
- * Returns those of the searched robot and type of which a bundle has only context.
  * @param {Incident} incident
- * @param {SearchTerms} terms
- */
-function listUnselectedTerms({ bundleName, selection, store }, { robot, type }) {
-  const isRobotSelected = store.state.timeline.summary.selected.includes(robot);
-  const isTypeSelected = selection.types.length === 0 || selection.types.includes(type);
-  return bundleName ? [!isRobotSelected && robot, !isTypeSelected && type].filter(Boolean) : [];
-}
-
-/**
- * @param {Incident} incident
- * @param {SearchTerms} terms
  * @param {SearchResult} result
  */
-function renderMatches(incident, terms, result) {
-  const { events, truncated, timed_out: isTimedOut, possibly_incomplete: incomplete } = result;
-  const unselectedTerms = listUnselectedTerms(incident, terms);
+function renderMatches(incident, { events, truncated, warnings }) {
   const [{ timeline }, renderRow] = [incident.store.state, createRowRenderer(incident)];
   const rows = events.map((event) => {
     const label = labelEvent(event);
@@ -71,7 +59,7 @@ function renderMatches(incident, terms, result) {
     if (index !== null) return renderRow(timeline.getLabel(index));
     const contents = renderEventLabel(
       label,
-      incident.clock.formatNear(label.time, timeline.origin),
+      incident.clock.formatEventTime(label, timeline.origin),
       "opens its own window",
     );
     return li(
@@ -85,27 +73,9 @@ function renderMatches(incident, terms, result) {
   const count = truncated
     ? `The first ${events.length} events; there are more`
     : formatCount(events.length, "matching event");
-  const names =
-    incomplete
-      .slice(0, 3)
-      .map(({ robot }) => robot)
-      .join(", ") + (incomplete.length > 3 ? ` and ${incomplete.length - 3} more` : "");
   return [
-    p({ class: "hint", role: "status" }, count),
-    isTimedOut &&
-      p({ class: "callout warning" }, "The search timed out. Shorten the period, or name a robot or a type."),
-    incomplete.length > 0 &&
-      p(
-        { class: "callout warning", "data-pending": true },
-        `There may be further matches in data that is missing for ${names}.`,
-      ),
-    unselectedTerms.length > 0 &&
-      p(
-        { class: "callout warning" },
-        `This bundle does not select ${unselectedTerms.join(" or ")}, so only its context was searched.`,
-      ),
-    result.unknown_types.length > 0 &&
-      p({ class: "callout warning" }, `No stored event has this type: ${result.unknown_types.join(", ")}.`),
+    p({ class: "hint", role: "status", "data-pending": !isComplete(warnings) }, count),
+    renderWarnings(warnings),
     ul({ "aria-label": "Matches" }, rows),
   ];
 }
@@ -162,7 +132,7 @@ export function renderSearch(incident) {
   store.subscribe(["search"], ({ search }) => {
     if (!search) return;
     results.load("Searching", async (signal) =>
-      renderMatches(incident, search, await postJson("search", buildRequest(incident, search), signal)),
+      renderMatches(incident, await postJson("search", buildRequest(incident, search), signal)),
     );
   });
   const submitButton = button({ type: "submit" }, "Find events");

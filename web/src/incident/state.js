@@ -31,6 +31,7 @@ import { DAY_MS } from "../core/time.js";
  * @property {MapViewport | null} mapViewport Set once the user has moved the map.
  * @property {SearchTerms | null} search
  * @property {number} pollCount How often the page has checked for late data.
+ * @property {number} checkedAt When the cluster last confirmed the whole summary of `timeline`, by the browser's clock.
  */
 
 /**

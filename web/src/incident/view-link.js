@@ -51,6 +51,7 @@ export function parseViewState(timeline, parameters) {
     cursor: parseNumbers(parameters.get("at")).at(0) ?? focusedTime,
     mapViewport: mapSpan > 0 ? [mapX, mapY, mapSpan] : null,
     pollCount: 0,
+    checkedAt: Date.now(),
     search: terms.period ? /** @type {SearchTerms} */ (terms) : null,
   };
 }

@@ -1,7 +1,6 @@
 // Converts between events and the pixels of the timeline's canvas.
 
 import { findLowerBound, findPartitionPoint } from "../core/math.js";
-import { EdgeKind } from "../incident/model.js";
 import { listKeyEvents } from "../incident/state.js";
 import { groupEdges } from "./edge-groups.js";
 import { arrangeRows, createSeriesCache } from "./rows.js";
@@ -54,8 +53,8 @@ export class TimelineLayout {
       ["timeline", "axis", "hiddenTypes", "pins", "event", "other", "path"],
       () => (this.#edgeGroups = null),
     );
-    store.subscribe(["timeline"], ({ timeline: { edgeEffects, edgeKinds } }) => {
-      this.unresolvedEvents = [...edgeEffects.filter((_, edge) => edgeKinds[edge] >= EdgeKind.PENDING)];
+    store.subscribe(["timeline"], ({ timeline }) => {
+      this.unresolvedEvents = [...timeline.citationFlags.keys()];
     });
     store.subscribe(["timeline", "pins"], (state) => {
       this.keyEvents = listKeyEvents(state);

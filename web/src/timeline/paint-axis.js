@@ -1,8 +1,8 @@
 // The time axis, its grid and the cursor.
 
-import { roundUpToStep } from "../core/math.js";
 import { DAY_MS } from "../core/time.js";
 import { AXIS_HEIGHT, LABEL_WIDTH } from "./layout.js";
+import { computeTicks } from "./ticks.js";
 
 /**
  * @import { SiteClock } from "../core/time.js"
@@ -10,34 +10,26 @@ import { AXIS_HEIGHT, LABEL_WIDTH } from "./layout.js";
  */
 
 const MIN_TICK_SPACING_PX = 104;
-/** The steps from 10 s to a day, which are not decimal. */
-const CLOCK_STEPS_MS = [15, 30, 60, 120, 300, 600, 1800, 3600, 10_800, 21_600, 43_200].map((seconds) => seconds * 1000);
 
-/** @param {TimelineLayout} layout */
-function computeTicks(layout) {
-  const minimumStep = MIN_TICK_SPACING_PX / layout.pixelsPerMs;
-  const clockStep =
-    CLOCK_STEPS_MS.find((candidate) => candidate >= minimumStep) ?? DAY_MS * roundUpToStep(minimumStep / DAY_MS);
-  const step = minimumStep <= 10_000 ? roundUpToStep(minimumStep) : clockStep;
-  const [start, end] = layout.state.range;
-  const phase = layout.state.timeline.origin % Math.max(step, 1000);
-  const first = Math.ceil((start + phase) / step) * step - phase;
-  return {
-    step,
-    times: Array.from({ length: Math.floor((end - first) / step) + 1 }, (_, index) => first + index * step),
-  };
+/**
+ * @param {TimelineLayout} layout
+ * @param {SiteClock} clock
+ */
+function listTicks({ state, pixelsPerMs }, clock) {
+  return computeTicks(clock, state.timeline.origin, state.range, MIN_TICK_SPACING_PX / pixelsPerMs);
 }
 
 /**
  * Shades what is outside the question's window, and draws the grid.
  * @param {TimelineLayout} layout
+ * @param {SiteClock} clock
  */
-export function paintGrid(layout) {
+export function paintGrid(layout, clock) {
   const { surface } = layout;
   const [left, right] = layout.state.timeline.window.map((time) => layout.getClampedX(time));
   surface.fillRectangle("sunken", 0, 0, left, surface.height);
   surface.fillRectangle("sunken", right, 0, surface.width, surface.height);
-  for (const time of computeTicks(layout).times)
+  for (const time of listTicks(layout, clock).times)
     surface.fillRectangle("border", Math.round(layout.getX(time)), 0, 1, surface.height);
 }
 
@@ -52,7 +44,7 @@ export function paintCursor(layout) {
  */
 export function paintAxis(layout, clock) {
   const { surface, state } = layout;
-  const { step, times } = computeTicks(layout);
+  const { step, times } = listTicks(layout, clock);
   const fractionDigits = Math.max(0, -Math.floor(Math.log10(step / 1000) + 1e-9));
   surface.fillRectangle("surface", 0, 0, surface.width, AXIS_HEIGHT);
   for (const time of times) {

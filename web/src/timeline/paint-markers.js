@@ -12,6 +12,7 @@ import { KEY_MARKER_RADIUS, LABEL_WIDTH } from "./layout.js";
 
 const MAX_LABEL_WIDTH = 160;
 const LABEL_OFFSET = 19;
+const CITATION_MARK_RADIUS = 6;
 
 /**
  * Calls `paint` for each of `indexes` that is in view, except for one that an earlier one covers.
@@ -103,14 +104,13 @@ export function paintMarkers(layout) {
     labels.reservePoint([x, y]);
   });
   paintVisible(layout, layout.unresolvedEvents, ([x, y], index) => {
-    const offset = keyEvents.includes(index) ? KEY_MARKER_RADIUS + 9 : 5;
-    surface.drawText("?", [x - offset, y], {
-      color: "warning",
-      size: 13,
-      weight: 800,
-      align: "center",
-      hasOutline: true,
-    });
+    // The mark is at the event's own x, because a neighbour can be directly beside it. A key event's label is on the other side.
+    const side = -(layout.keyEventLabelSides.get(index) ?? -1);
+    const markY = keyEvents.includes(index) ? y + side * (KEY_MARKER_RADIUS + 3) : y;
+    surface.traceCircle([x, markY], CITATION_MARK_RADIUS);
+    surface.strokePath("surface", 2);
+    surface.fillPath("warning");
+    surface.drawText("?", [x, markY + 0.5], { color: "surface", size: 10, weight: 800, align: "center" });
   });
   paintVisible(layout, selectedEvents, (point, index) => {
     surface.traceCircle(point, keyEvents.includes(index) ? KEY_MARKER_RADIUS + 4 : 8);

@@ -27,7 +27,7 @@ const { canvas, div } = tags;
 function paintTimeline(layout, clock) {
   const [{ surface }, rows] = [layout, layout.listVisibleRows()];
   layout.separateKeyEvents();
-  paintGrid(layout);
+  paintGrid(layout, clock);
   rows.forEach((row) => paintTrack(layout, row));
   paintCursor(layout);
   const omittedCount = paintEdges(layout);
@@ -48,9 +48,12 @@ function paintTimeline(layout, clock) {
  */
 function describeEvent({ store, clock }, index) {
   const label = store.state.timeline.getLabel(index);
-  return [label.type, label.actor, clock.formatTime(label.time), ...listQualifiers(label).map(({ text }) => text)].join(
-    " · ",
-  );
+  return [
+    label.type,
+    label.actor,
+    clock.formatEventTime(label, label.time),
+    ...listQualifiers(label).map(({ text }) => text),
+  ].join(" · ");
 }
 
 /** @param {Incident} incident */

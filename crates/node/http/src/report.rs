@@ -8,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
+use cbb_api::warnings::encode_warnings;
 use cbb_api::workbench::{ReportContents, ReportRequest, SelectionBody, Verification};
 use cbb_evidence::{DecodeOptions, Selection, Serial, Statement, VerifiedBundle, VerifyError, verify_bundle};
 use cbb_platform::WorkClass;
@@ -20,7 +21,7 @@ use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::query::{check_window, resolve_selection};
+use crate::query::{check_window, count_result, resolve_selection};
 use crate::{AppState, HttpError, Json, Principal};
 
 const MAX_REPORT_TEXT_BYTES: usize = 100_000;
@@ -71,10 +72,12 @@ pub fn convert_report<'a>(
     Ok(IncidentReport { bundle, bundle_bytes, bundle_name, title, note, key_events, map })
 }
 
-/// Responds with the ZIP archive of `report`.
+/// Responds with the ZIP archive of `report`, and the counts and warnings of its bundle.
 pub fn respond_with_report(report: &IncidentReport<'_>) -> Result<Response, HttpError> {
     let archive = report.build_archive().map_err(HttpError::internal)?;
-    Ok(([(CONTENT_TYPE, "application/zip")], archive).into_response())
+    let answer = &report.bundle.answer;
+    let headers = (count_result(answer).to_headers(), encode_warnings(&answer.get_summary().warnings));
+    Ok(([(CONTENT_TYPE, "application/zip")], headers, archive).into_response())
 }
 
 /// Exports `selection`, runs the offline verifier on the bytes, and passes both to `finish`.

@@ -224,21 +224,28 @@ impl EventTable {
 
     /// Returns an RFC 3339 time in the table's time zone.
     pub fn format_time_text(&self, text: &str) -> String {
+        if text.parse().is_ok_and(|time| !is_bound(&time)) {
+            return "unbounded".to_owned();
+        }
         let mut local_text = String::new();
         let is_written = text.parse().is_ok_and(|time| self.write_time(time, &mut local_text).is_ok());
         if is_written { local_text } else { text.to_owned() }
     }
 
     fn push_row<'a>(&self, event: TableEvent<'a, impl ExactSizeIterator<Item = TableCitation<'a>>>, rows: &mut Rows) {
-        let center = event.bounds.map(|[earliest, latest]| (earliest, earliest.duration_until(latest) / 2));
-        rows.push_cell(|text| match center {
-            Some((earliest, radius)) => self.write_time(earliest + radius, text),
-            None => text.write_str("unknown"),
+        let bounds = event.bounds.map_or([None; 2], |bounds| bounds.map(|time| Some(time).filter(is_bound)));
+        rows.push_cell(|text| match bounds {
+            [Some(earliest), Some(latest)] => self.write_time(earliest + earliest.duration_until(latest) / 2, text),
+            [None, Some(latest)] => text.write_str("before ").and_then(|()| self.write_time(latest, text)),
+            [Some(earliest), None] => text.write_str("after ").and_then(|()| self.write_time(earliest, text)),
+            [None, None] => text.write_str("unknown"),
         });
-        rows.push_cell(|text| match center.map(|(_, radius)| radius.as_secs_f64()) {
+        let radius_s =
+            bounds[0].zip(bounds[1]).map(|(earliest, latest)| (earliest.duration_until(latest) / 2).as_secs_f64());
+        rows.push_cell(|text| match radius_s {
             Some(seconds) if seconds < 1.0 => write!(text, "±{}ms", (seconds * 1e3).ceil() as i64),
             Some(seconds) => write!(text, "±{:.1}s", (seconds * 10.0).ceil() / 10.0),
-            None => Ok(()),
+            None => text.write_str("unbounded"),
         });
         rows.push_cell(|text| write!(text, "{}:{}", event.robot, event.sequence));
         rows.push_cell(|text| text.write_str(event.event_type));
@@ -246,6 +253,12 @@ impl EventTable {
         rows.push_cell(|text| write_notes(event.note, event.flags, event.subject, event.citations, text));
         rows.push_cell(|text| write_payload_preview(event.payload, text));
     }
+}
+
+/// Returns whether `time` is a real bound. The limits of 64-bit nanoseconds, in 1677 and 2262, stand for none.
+fn is_bound(time: &Timestamp) -> bool {
+    const MAX_BOUND_S: i64 = 9_200_000_000;
+    time.as_second().abs() < MAX_BOUND_S
 }
 
 fn write_notes<'a>(
@@ -290,5 +303,28 @@ fn write_payload_preview(payload: Option<&[u8]>, text: &mut String) -> std::fmt:
             None => text.write_str(preview),
         },
         _ => write!(text, "({} bytes)", payload.len()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_without_a_bound_is_not_printed_as_a_midpoint() {
+        let [min, max, time] = [i64::MIN, i64::MAX, 1_800_000_000_000_000_000].map(cbb_evidence::format_time);
+        for (earliest, latest, expected) in [
+            (&min, &time, "before 2027-01-15T08:00:00.000+00:00  unbounded"),
+            (&time, &max, "after 2027-01-15T08:00:00.000+00:00  unbounded"),
+            (&min, &max, "unknown  unbounded"),
+            (&time, &time, "2027-01-15T08:00:00.000+00:00  ±0ms"),
+        ] {
+            let event = serde_json::json!({"robot": "cart", "chain": "", "boot": 0, "sequence": 1, "hash": "", "type": "brake",
+                "saved": true, "context": false, "earliest": earliest, "latest": latest, "wall_time": time});
+            let (mut table, mut rows) = (EventTable::new("UTC").unwrap(), Rows::default());
+            table.add_json_rows(event.to_string().as_bytes(), None, &mut rows).unwrap();
+            let text = table.format_rows(&rows);
+            assert!(text.lines().nth(1).unwrap().starts_with(expected), "{text}");
+        }
     }
 }
