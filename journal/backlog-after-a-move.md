@@ -13,5 +13,4 @@ bytes, per 8 s of backlog, and compresses less well; that loss was not measured.
 no inner seal, and stay as they are. Carrying SHA-256's state in place of each header would cover those too, but needs a new
 section in the format and both verifiers.
 
-**Test.** `scoped_bundle_lacks_the_backlog_from_after_a_move`, and for what remains
-`known_issue_scoped_bundle_has_all_headers_of_a_segment_that_spans_a_departure`.
+**Test.** `scoped_bundle_lacks_the_backlog_from_after_a_move`. [scoped-bundle-omission.md](scoped-bundle-omission.md) later ended the rest.

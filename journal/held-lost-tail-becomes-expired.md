@@ -9,3 +9,5 @@
 **Fix.** None.
 
 **Test.** `check_holds_keep_their_answers`, by chance.
+
+**Later.** [The expiry set](expiry-set.md) has ended what is open here, and its expected-failure tests are ordinary tests under new names.

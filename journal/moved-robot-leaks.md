@@ -18,6 +18,4 @@ where a leaf of the log ends, so the headers up to there remain.
 
 **Test.** `scoped_bundle_lacks_the_backlog_from_before_a_move`.
 
-**Still open.** The last zone of the other site. A robot repeats it in each entry and signed seal until it names another, also after the move,
-so no bundle with those can omit it: the name is in the hashed header of the site's own events. The robot could clear it, but is not told of a
-move, and can be offline for it. `known_issue_scoped_bundle_has_the_last_zone_of_the_previous_site` shows it. For the backlog after a move, see [backlog-after-a-move.md](backlog-after-a-move.md).
+**Later.** [scoped-bundle-omission.md](scoped-bundle-omission.md) removes the headers that remained, and the last zone of a silent robot.

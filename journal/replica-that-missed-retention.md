@@ -24,3 +24,5 @@ runs one after each start.
 | Refuse reads of old records while behind | Two replicas are behind during each daily pass, and all three after a restart, so held windows could not be exported |
 | Redact on each read | It needs the holds' entries, which only the queries of a pass determine |
 | Prefer replicas that have logged the expiry | Built and undone. The returning node logs the newest expiry with its first shard, so healthy nodes read its other shards, as an independent test by a model showed |
+
+**Later.** [The expiry set](expiry-set.md) has ended what is open here, and its expected-failure tests are ordinary tests under new names.

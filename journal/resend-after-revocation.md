@@ -21,3 +21,5 @@ d06d4c2f also expired a copy that extends past the deleted entries. An independe
 not due, because an agent merges new backlog with resent entries. It was undone; `known_issue_next_pass_keeps_a_revoked_copy_that_ends_with_the_kept_last_entry` remains.
 
 **Test.** `resend_after_a_revocation_stores_only_the_unsaved_entries`, `next_pass_deletes_the_expired_backlog_of_an_old_image`.
+
+**Later.** [The expiry set](expiry-set.md) has ended what is open here, and its expected-failure tests are ordinary tests under new names.

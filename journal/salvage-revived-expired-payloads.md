@@ -28,3 +28,5 @@ The cost is one page and one search of the log per pass for each branch at delet
 
 **Tests.** `salvage_of_an_old_copy_revives_no_expired_payload`, `next_pass_deletes_the_expired_backlog_of_an_old_image`,
 `pass_deletes_a_resent_copy_that_the_log_proves_and_keeps_its_fork`, and `known_issue_old_copy_of_a_spool_revives_expired_payloads_until_the_next_pass`.
+
+**Later.** [The expiry set](expiry-set.md) has ended what is open here, and its expected-failure tests are ordinary tests under new names.

@@ -26,6 +26,10 @@ export const MISSING_REASONS = {
     title: "Time unknown",
     explanation: "Only the robot's own clock places some unlisted entries outside this span.",
   },
+  other_site: {
+    title: "Other site",
+    explanation: "The proof of this span needs entries of a site that the exporting user may not read.",
+  },
 };
 
 /** @type {Record<string, string>} */

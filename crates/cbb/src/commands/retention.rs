@@ -1,7 +1,9 @@
 //! `cbb retention`.
 
 use cbb_api::Client;
-use cbb_api::history::{ChangeRetention, JobKind, JobStatus, RETENTION_PATH, RetentionPolicy};
+use cbb_api::history::{
+    ChangeRetention, JobKind, JobStatus, RELEASE_WITHHELD_PATH, RETENTION_PATH, ReleaseWithheld, RetentionPolicy,
+};
 use indicatif::{DecimalBytes, HumanCount};
 
 use crate::context::Context;
@@ -20,7 +22,8 @@ Examples:
   cbb retention set --other-types --max-age 13mo
   cbb retention list
   cbb retention remove --type lidar
-  cbb retention apply")]
+  cbb retention apply
+  cbb retention release --robot cart-7")]
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -69,6 +72,12 @@ enum Command {
         #[arg(long)]
         dry_run: bool,
     },
+    /// Serve the payloads that a robot has uploaded for sequences that had already expired
+    Release {
+        /// The robot, which `cbb retention apply` names
+        #[arg(long, value_name = "NAME")]
+        robot: String,
+    },
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
@@ -87,6 +96,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             let change = ChangeRetention { types: class.types, max_age_seconds: None, allow_unrecorded_types: false };
             client.post_json(RETENTION_PATH, &change).await?
         }
+        Command::Release { robot } => client.post_json(RELEASE_WITHHELD_PATH, &ReleaseWithheld { robot }).await?,
         Command::Apply { dry_run: true } => return preview_expiry(&client, None, format).await,
         Command::Apply { dry_run: false } => {
             return print_expiry(&run_rewrite(&client, JobKind::Expire, "Expiring").await?, "Deleted", format);
@@ -123,6 +133,12 @@ fn print_expiry(status: &JobStatus, verb: &str, format: ListFormat) -> CommandRe
             DecimalBytes(sum_counter(status, |node| node.expired_payload_bytes)),
             HumanCount(sum_counter(status, |node| node.held_entries)),
         ))?,
+    }
+    for robot in std::collections::BTreeSet::from_iter(status.nodes.iter().flat_map(|node| &node.withheld_robots)) {
+        eprintln!(
+            "warning: robot {robot:?} has uploaded payloads for sequences that had expired, and they are withheld; \
+             if they are no copies, run `cbb retention release --robot {robot}`"
+        );
     }
     Ok(report_errors(status))
 }

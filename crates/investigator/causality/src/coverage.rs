@@ -33,6 +33,8 @@ pub enum Reason {
     Expired,
     /// Entries of a boot without a time anchor can lie in the span, and are not listed.
     TimeUnknown,
+    /// A bundle for some sites omits the entries, because their proof needs headers of the robot's other site.
+    OtherSite,
 }
 
 impl Reason {
@@ -49,6 +51,7 @@ impl Reason {
             Self::RecorderLoss => "recorder_loss",
             Self::Expired => "expired",
             Self::TimeUnknown => "time_unknown",
+            Self::OtherSite => "other_site",
         }
     }
 
@@ -65,6 +68,7 @@ impl Reason {
             Self::RecorderLoss => "the recorder lost these entries",
             Self::Expired => "the retention policy deleted these entries",
             Self::TimeUnknown => "only the robot's own wall clock places some unlisted entries outside this span",
+            Self::OtherSite => "the proof of this span needs entries of a site that the exporting user may not read",
         }
     }
 }
@@ -72,7 +76,7 @@ impl Reason {
 /// A known cause that affects a range of a chain: a finding, or a deletion by retention.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Defect {
-    /// One of `Fork`, `Gap`, `RecorderLoss`, `ReplicasUnavailable`, `Expired` and `TimeUnknown`, or `NotSealed` for
+    /// One of `Fork`, `Gap`, `RecorderLoss`, `ReplicasUnavailable`, `Expired`, `TimeUnknown` and `OtherSite`, or `NotSealed` for
     /// entries of a revoked key.
     pub reason: Reason,
     /// The affected entries. A fork affects every entry from the start of the range.
@@ -298,6 +302,7 @@ impl ChainStatus {
         // The recorder's own causes come first, so that a robot is never blamed for them.
         [Reason::RecorderLoss, Reason::ReplicasUnavailable, Reason::Expired, Reason::Gap, Reason::TimeUnknown]
             .into_iter()
+            .chain([Reason::OtherSite])
             .find(|&reason| is_affected(reason))
             .unwrap_or(default)
     }

@@ -47,7 +47,7 @@ pub struct ChainRecord {
 pub struct DefectRecord {
     /// The affected chain.
     pub chain: ChainId,
-    /// One of `Fork`, `Gap`, `RecorderLoss`, `ReplicasUnavailable`, `Expired` and `TimeUnknown`, or `NotSealed` for
+    /// One of `Fork`, `Gap`, `RecorderLoss`, `ReplicasUnavailable`, `Expired`, `TimeUnknown` and `OtherSite`, or `NotSealed` for
     /// entries of a revoked key.
     pub reason: Reason,
     /// The first affected entry.

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::catalog::{ExtentId, get_extent_id};
+use crate::follower::follow_expiry_set;
 use crate::garbage::CollectedCatalogs;
 use crate::identity::monitor_identity;
 use crate::losses::{follow_losses, poll_lost_objects};
@@ -95,8 +96,6 @@ pub struct ArchiveStats {
     pub last_error: Option<String>,
     /// Why the node could not use the cluster's archive at the latest check.
     pub access_error: Option<String>,
-    /// The cutoffs of the latest retention pass that succeeded.
-    pub applied_rules: RetentionPlan,
 }
 
 pub(crate) struct Context {
@@ -123,6 +122,8 @@ pub(crate) struct Context {
     pub expiry_lock: tokio::sync::RwLock<()>,
     /// The digest of the last expiry of each shard that this process has committed.
     pub committed_expiries: Mutex<std::collections::BTreeMap<ShardId, cbb_format::Hash>>,
+    /// For each shard, the robots with a withheld payload that the log could not decide in the latest retention pass.
+    pub withheld_robots: Mutex<std::collections::BTreeMap<ShardId, BTreeSet<RobotId>>>,
     pass_lock: tokio::sync::Mutex<()>,
     pub stats: Mutex<ArchiveStats>,
 }
@@ -242,23 +243,14 @@ impl Context {
         Ok(deleted_count)
     }
 
-    async fn apply_retention(
+    pub async fn apply_retention(
         &self,
         plan: RetentionPlan,
         is_dry_run: bool,
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
-        let (received_before, plan) = (plan.get_latest_cutoff(), Arc::new(plan));
-        let report = self.run_pass(
-            Pass { received_before, retention: Some(plan.clone()), is_dry_run, copied: None },
-            report_progress,
-        );
-        report.await.inspect(|_| {
-            if !is_dry_run {
-                let (type_cutoffs, default_cutoff) = (plan.type_cutoffs.clone(), plan.default_cutoff);
-                self.stats.lock().applied_rules = RetentionPlan { type_cutoffs, default_cutoff, ..Default::default() };
-            }
-        })
+        let (received_before, retention) = (plan.get_latest_cutoff(), Some(Arc::new(plan)));
+        self.run_pass(Pass { received_before, retention, is_dry_run, ..Pass::default() }, report_progress).await
     }
 
     /// Does the scheduled work that is due, and moves the deadline of each part that succeeds.
@@ -281,8 +273,14 @@ impl Context {
             self.import_entries(&[]).await?;
         }
         if now >= *retention {
-            if let Some(plan) = self.cluster.plan_retention().await.map_err(ArchiveError::Retention)? {
+            let plan = match self.cluster.plan_retention().await {
+                // A pass can have failed after its commit, and its rule can have been removed since.
+                Ok(None) => self.cluster.plan_rewrite().await,
+                result => result,
+            };
+            if let Some(plan) = plan.map_err(ArchiveError::Retention)? {
                 self.apply_retention(plan, false, |_| ()).await?;
+                self.store.collect_garbage().await?;
             }
             // A hand-off or a damaged extent leaves private objects without a reference.
             if self.get_position().is_shared == Some(false) {
@@ -346,6 +344,7 @@ impl Archive {
             collected_catalogs: Default::default(),
             expiry_lock: Default::default(),
             committed_expiries: Default::default(),
+            withheld_robots: Default::default(),
             pass_lock: Default::default(),
             stats: Mutex::default(),
         });
@@ -365,6 +364,8 @@ impl Archive {
         if context.is_shared {
             tasks.spawn(follow_losses(context.clone()));
             tasks.spawn(poll_lost_objects(context.clone()));
+        } else {
+            tasks.spawn(follow_expiry_set(context.clone()));
         }
         Ok(Self { context, tasks })
     }
@@ -412,6 +413,12 @@ impl Archive {
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
         self.context.cancel_if_stalled(self.context.apply_retention(plan, is_dry_run, report_progress)).await
+    }
+
+    /// Returns the robots with a withheld payload that the log could not decide in the latest retention pass.
+    pub fn list_withheld_robots(&self) -> Vec<RobotId> {
+        let (shards, robots) = (self.context.list_written_shards(), self.context.withheld_robots.lock());
+        shards.iter().filter_map(|shard| robots.get(&shard.id)).flatten().copied().collect()
     }
 
     /// Returns once each expiry that this node has logged is in the catalogue, or has failed.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use cbb_expiry::{ExpiryChange, ExpirySet};
 use cbb_format::{Hash, RobotId, SequenceRange, ShardId, StreamKey, TimeInterval, Timestamp};
 use cbb_storage::DamageReport;
 
@@ -83,6 +84,20 @@ pub trait Cluster: Send + Sync {
 
     /// Returns the confirmed rules and what the holds protect, or nothing if there is no rule.
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String>;
+
+    /// Returns a plan with the holds and without a rule, or nothing if nothing has expired or this node must not rewrite now.
+    async fn plan_rewrite(&self) -> Result<Option<RetentionPlan>, String>;
+
+    /// Returns the committed expiry set.
+    fn get_expiry_set(&self) -> ExpirySet;
+
+    /// Whether the registry gives the chain of `stream` to another robot, as after the reuse of an id.
+    fn has_other_owner(&self, _stream: &StreamKey) -> bool {
+        false
+    }
+
+    /// Commits `changes` to the expiry set. It must fail if a rule or hold has changed since `plan`.
+    async fn extend_expiry_set(&self, plan: &RetentionPlan, changes: Vec<ExpiryChange>) -> Result<(), String>;
 
     /// Returns the leaves of the transparency log that overlap `sequences`. The search starts at `time`.
     async fn list_leaves(

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cbb_expiry::{ExpirySet, TypeSelection};
 use cbb_format::limits::MAX_LEAF_SPAN_NS;
 use cbb_format::{
-    SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags, Timestamp,
+    ChainRange, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags, Timestamp,
     widen_to_salt_runs,
 };
 use cbb_storage::cold::Extent;
@@ -17,6 +18,7 @@ use crate::garbage::ObjectUsage;
 use crate::receipts::get_receipt;
 use crate::retention::{StreamPlan, create_tombstone};
 use crate::unit_reader::UnitCursor;
+use crate::withheld::ProvenCopy;
 use crate::{ArchiveError, ExpiryCounts, RetentionPlan, ShardView};
 
 /// A leaf is one segment, or up to 2.5 s of them. This covers 100,000 entries a second.
@@ -30,10 +32,22 @@ pub(crate) struct Pass {
     /// Hot records that were received before this time are moved.
     pub received_before: Timestamp,
     pub retention: Option<Arc<RetentionPlan>>,
+    /// What retention deletes, once the decision of `retention` has been added for the shard.
+    pub expiry: ExpirySet,
+    /// The records of each stream that the log proves to be copies of expired entries.
+    pub copies: BTreeMap<StreamKey, BTreeMap<ChainRange, ProvenCopy>>,
     /// Only counts what retention would delete.
     pub is_dry_run: bool,
     /// In place of all that, copies these entries of one extent.
     pub copied: Option<(Extent, SequenceSet)>,
+}
+
+impl Pass {
+    /// Returns the receipt before which the hot records of `stream` are moved.
+    fn get_hot_cutoff(&self, stream: &StreamKey) -> Timestamp {
+        let cutoffs = self.expiry.get_chain(&stream.chain).get_ranges().iter().map(|it| it.received_before);
+        cutoffs.fold(self.received_before, Timestamp::max)
+    }
 }
 
 /// The extents that a pass copies, because only a whole object can be deleted.
@@ -117,35 +131,45 @@ impl Context {
         let Some(status) = self.store.list_streams(stream.robot).into_iter().find(|it| it.key == stream) else {
             return Ok(None);
         };
-        let extents = self.store.list_extents(&stream).await?;
+        let (extents, expiry) = (self.store.list_extents(&stream).await?, pass.expiry.get_chain(&stream.chain));
+        let cutoffs = expiry.get_ranges().iter().filter(|it| it.types.is_all()).map(|it| it.received_before);
+        let (cutoff, mut held) =
+            (cutoffs.max().unwrap_or(Timestamp::MIN), self.find_held_entries(plan, &status).await?);
+        if let Some(sequences) = plan.kept_headers.get(&stream.chain) {
+            sequences.get_ranges().iter().for_each(|range| held.headers.insert(*range));
+        }
+        let mut copies = pass.copies.get(&stream).cloned().unwrap_or_default();
+        copies.retain(|range, _| !held.payloads.overlaps(range.sequences) && !held.headers.overlaps(range.sequences));
         let mut stream_plan = StreamPlan {
-            plan: plan.clone(),
-            held: self.find_held_entries(plan, &status).await?,
+            expiry: expiry.clone(),
+            deletion_cutoff: cutoff,
+            held,
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::default(),
-            copies: BTreeMap::new(),
+            copies,
             can_date: self.cluster.get_confirmed_time().is_some(),
         };
-        let expiring = extents.iter().filter(|(_, it)| stream_plan.is_expiring(&it.summary, it.policy_tag));
-        let expiring = expiring.map(|(_, extent)| &extent.summary.range.sequences);
-        let hot_ranges = self.store.list_hot_ranges(&stream, plan.get_latest_cutoff()).await?;
+        let expiring = extents.iter().map(|(_, it)| &it.summary).filter(|summary| stream_plan.is_expiring(summary));
+        let expiring = expiring.map(|summary| &summary.range.sequences);
+        let hot_ranges = self.store.list_hot_ranges(&stream, pass.get_hot_cutoff(&stream)).await?;
         stream_plan.expiring_runs = widen_to_salt_runs(expiring.chain(hot_ranges.iter().map(|(_, range)| range)));
-        let (cutoff, mut branches) = (plan.get_earliest_cutoff(), BTreeMap::<u32, SequenceSet>::new());
+        let mut branches = BTreeMap::<u32, SequenceSet>::new();
         let cold = extents.iter().filter(|(_, it)| get_receipt(&it.summary, it.policy_tag) < cutoff);
         let cold = Vec::from_iter(cold.map(|(branch, extent)| (*branch, extent.summary.range.sequences)));
         for (branch, sequences) in cold.into_iter().chain(self.store.list_hot_ranges(&stream, cutoff).await?) {
             branches.entry(branch).or_default().insert(sequences);
         }
-        for &range in branches.values().flat_map(SequenceSet::get_ranges) {
-            stream_plan.expired.insert(range);
-            stream_plan.boundaries.insert(SequenceRange::new(range.last, range.last));
-        }
-        if (status.is_forked || stream.class == StreamClass::AfterRevocation) && plan.default_cutoff.is_some() {
-            let (mut copies, held) = (self.find_expired_copies(stream, cutoff).await?, &stream_plan.held);
-            copies
-                .retain(|range, _| !held.payloads.overlaps(range.sequences) && !held.headers.overlaps(range.sequences));
-            stream_plan.copies = copies;
+        let deleted = expiry.list_expired_sequences(&TypeSelection::all(), Timestamp::MIN);
+        for mut sequences in branches.into_values() {
+            // A hold keeps its own brackets. Any other range that the set lacks ends a run.
+            let unexpired = sequences.subtract(&deleted);
+            let unheld = unexpired.get_ranges().iter().filter(|range| !stream_plan.held.payloads.overlaps(**range));
+            unheld.for_each(|range| sequences.remove(*range));
+            for &range in sequences.get_ranges() {
+                stream_plan.expired.insert(range);
+                stream_plan.boundaries.insert(SequenceRange::new(range.last, range.last));
+            }
         }
         Ok(Some(Arc::new(stream_plan)))
     }
@@ -224,12 +248,12 @@ impl Context {
         pass: &Pass,
         rewrites: &Rewrites,
     ) -> Result<Vec<Unit>, ArchiveError> {
-        let Some(plan) = pass.retention.as_ref().filter(|_| self.is_forked(stream)) else { return Ok(Vec::new()) };
-        let pass = Pass { received_before: plan.get_earliest_cutoff(), ..pass.clone() };
-        let mut ranges = self.store.list_hot_ranges(&stream, pass.received_before).await?;
+        let plan = if self.is_forked(stream) { self.create_stream_plan(pass, stream).await? } else { None };
+        let Some(cutoff) = plan.map(|plan| plan.deletion_cutoff) else { return Ok(Vec::new()) };
+        let mut ranges = self.store.list_hot_ranges(&stream, cutoff).await?;
         ranges.retain(|(_, sequences)| self.store.get_archived_sequences(&stream).covers(*sequences));
         let mut units =
-            if ranges.is_empty() { Vec::new() } else { self.list_due_units(stream, &pass, rewrites).await? };
+            if ranges.is_empty() { Vec::new() } else { self.list_due_units(stream, pass, cutoff, rewrites).await? };
         units.retain(|unit| ranges.contains(&(unit.branch, unit.sequences)));
         Ok(units)
     }
@@ -250,7 +274,9 @@ impl Context {
                     |range: &SequenceRange| Some(Unit::new(stream, indexed?.0, *range, extent.generation + 1));
                 Ok(sequences.get_ranges().iter().filter_map(create_unit).collect())
             }
-            None if self.writes_shard(shard) => self.list_due_units(stream, pass, rewrites).await,
+            None if self.writes_shard(shard) => {
+                self.list_due_units(stream, pass, pass.get_hot_cutoff(&stream), rewrites).await
+            }
             None => self.list_leftover_units(stream, pass, rewrites).await,
         }
     }
@@ -259,13 +285,14 @@ impl Context {
         &self,
         stream: StreamKey,
         pass: &Pass,
+        hot_cutoff: Timestamp,
         rewrites: &Rewrites,
     ) -> Result<Vec<Unit>, ArchiveError> {
         let (mut units, plan) = (Vec::new(), self.create_stream_plan(pass, stream).await?);
         if !rewrites.objects.is_empty() {
             units = self.list_cold_units(stream, plan.as_ref(), rewrites).await?;
         }
-        let mut hot_ranges = self.store.list_hot_ranges(&stream, pass.received_before).await?;
+        let mut hot_ranges = self.store.list_hot_ranges(&stream, hot_cutoff).await?;
         if let Some(plan) = plan.as_ref().filter(|plan| !plan.copies.is_empty()) {
             for (branch, sequences) in self.store.list_hot_ranges(&stream, Timestamp::MAX).await? {
                 if plan.has_copy(branch, sequences) {
@@ -277,7 +304,7 @@ impl Context {
         for (branch, sequences) in hot_ranges {
             units.push(Unit { plan: plan.clone(), ..Unit::new(stream, branch, sequences, rewrites.min_generation) });
         }
-        if let Some(plan) = plan.filter(|plan| plan.plan.default_cutoff.is_some()) {
+        if let Some(plan) = plan.filter(|plan| !plan.expired.is_empty()) {
             for unit in &mut units {
                 unit.proof_sequences = self.list_proof_sequences(unit, &plan).await?;
                 unit.deleted.take_if(|_| !unit.proof_sequences.is_empty());

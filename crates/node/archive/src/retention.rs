@@ -1,15 +1,16 @@
-//! Decides what has expired, and rewrites records without it.
+//! Rewrites records without what the expiry set covers.
 //!
 //! An expired payload is replaced by its salted digest, so every hash, seal and proof stays valid.
 //! Once every rule has expired for a record, only a tombstone with its range and times is left.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cbb_causality::{ClockPolicy, Window};
+use cbb_expiry::{ChainExpiry, TypeSelection, Verdict, redact_payload, rewrite_payloads};
 use cbb_format::codec::compute_checksum;
-use cbb_format::system::is_system_type;
 use cbb_format::{
-    ChainId, FormatError, NameHash, Payload, RobotId, SequenceRange, SequenceSet, StoredRecord, Summary, SummaryFlags,
+    ChainId, ChainRange, FormatError, RobotId, SequenceRange, SequenceSet, StoredRecord, Summary, SummaryFlags,
     Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -17,8 +18,11 @@ use serde::{Deserialize, Serialize};
 use crate::boundary::split_last_entry;
 use crate::holds::HeldEntries;
 use crate::receipts::{DATE_SHIFT, get_receipt};
-use crate::salts::{CONCEALED_SEEDS_TAG, rewrite_payloads};
+use crate::salts::CONCEALED_SEEDS_TAG;
+use crate::withheld::ProvenCopy;
 
+/// Set in the tag of an extent that the expiry set overlaps, unless [`KEPT_HEADERS_TAG`] is set.
+const PAYLOADS_TAG: u64 = 1 << 32;
 /// Set in the tag of an extent that keeps headers for which every rule has expired.
 const KEPT_HEADERS_TAG: u64 = 1 << 33;
 
@@ -36,6 +40,8 @@ pub struct RetentionPlan {
     pub held_windows: BTreeMap<RobotId, Vec<(Window, ClockPolicy)>>,
     /// The entries that the answers of holds list or cite.
     pub held_sequences: BTreeMap<ChainId, SequenceSet>,
+    /// The entries whose headers show that a cited entry was lost in a restart.
+    pub kept_headers: BTreeMap<ChainId, SequenceSet>,
     /// Every entry that can precede this time is held, because the lost entries of a hold can cite any of them.
     pub held_until: Option<Timestamp>,
     /// The entries that were reported as lost, and may return.
@@ -71,10 +77,12 @@ impl std::ops::AddAssign for ExpiryCounts {
     }
 }
 
-/// A plan, applied to one stream.
+/// The expiry set and the holds, applied to one stream.
 #[derive(Debug)]
 pub(crate) struct StreamPlan {
-    pub plan: std::sync::Arc<RetentionPlan>,
+    pub expiry: Arc<ChainExpiry>,
+    /// Every type of some sequences has expired in the records that were received before this time.
+    pub deletion_cutoff: Timestamp,
     pub held: HeldEntries,
     /// The extents and hot blocks for which every rule has expired.
     pub expired: SequenceSet,
@@ -82,8 +90,8 @@ pub(crate) struct StreamPlan {
     pub boundaries: SequenceSet,
     /// The salt runs in which a payload has expired or may expire in this pass.
     pub expiring_runs: SequenceSet,
-    /// The records that repeat deleted payloads and that no hold needs, with their branches; see [`crate::expired_copies`].
-    pub copies: BTreeMap<cbb_format::ChainRange, u32>,
+    /// The records that repeat expired payloads and that no hold needs.
+    pub copies: BTreeMap<ChainRange, ProvenCopy>,
     /// Whether a rewrite gives a date to an extent that has none, which needs a confirmed time.
     pub can_date: bool,
 }
@@ -93,23 +101,31 @@ impl RetentionPlan {
     pub(crate) fn get_latest_cutoff(&self) -> Timestamp {
         (self.type_cutoffs.values().copied().chain(self.default_cutoff).max()).unwrap_or(Timestamp::MIN)
     }
+}
 
-    fn is_expired(&self, event_type: &str, received_at: Timestamp) -> bool {
-        let cutoff = self.type_cutoffs.get(event_type).copied().or(self.default_cutoff);
-        !is_system_type(event_type) && cutoff.is_some_and(|cutoff| received_at < cutoff)
+/// Returns the encoding of what `expiry` says of an extent with `summary` that ages from `received_at`.
+fn encode_payload_policy(expiry: &ChainExpiry, summary: &Summary, received_at: Timestamp) -> Vec<u8> {
+    let (sequences, mut bytes) = (summary.range.sequences, Vec::new());
+    for ranges in
+        expiry.get_ranges().iter().filter(|it| it.sequences.overlaps(sequences) && it.types.may_match(summary))
+    {
+        let kept = SequenceSet::from_iter([sequences]).subtract(&ranges.sequences);
+        bytes = postcard::to_extend(&(&*ranges.types, kept), bytes).expect("serialization to a Vec cannot fail");
+        // The extent is rewritten again once its latest record has expired.
+        bytes.extend((received_at >= ranges.received_before).then_some(0));
     }
+    bytes
+}
 
-    /// Returns the time before which every rule has expired.
-    pub(crate) fn get_earliest_cutoff(&self) -> Timestamp {
-        self.type_cutoffs.values().copied().fold(self.default_cutoff.unwrap_or(Timestamp::MIN), Timestamp::min)
-    }
+/// Returns the bits of `policy_tag` that [`StreamPlan::compute_tag`] has given.
+fn get_applied_tag(policy_tag: u64) -> u64 {
+    (policy_tag % (1 << DATE_SHIFT)) & !CONCEALED_SEEDS_TAG
+}
 
-    /// Whether the range of `summary` may have an expired event, if it was received at `received_at`.
-    fn may_have_expired(&self, summary: &Summary, received_at: Timestamp) -> bool {
-        self.default_cutoff.is_some_and(|cutoff| received_at < cutoff)
-            || (self.type_cutoffs.iter())
-                .any(|(name, cutoff)| received_at < *cutoff && summary.types.contains(&NameHash::new(name)))
-    }
+/// Whether `policy_tag` shows that an extent with `summary` lacks exactly the payloads that `expiry` covers.
+pub(crate) fn has_payload_tag(expiry: &ChainExpiry, summary: &Summary, policy_tag: u64) -> bool {
+    let policy = encode_payload_policy(expiry, summary, get_receipt(summary, policy_tag));
+    get_applied_tag(policy_tag) == PAYLOADS_TAG | u64::from(compute_checksum(&policy))
 }
 
 /// Removes from `summary` what a tombstone must not keep or claim, and returns the tombstone.
@@ -124,10 +140,6 @@ pub(crate) fn create_tombstone(mut summary: Summary) -> StoredRecord {
 }
 
 impl StreamPlan {
-    fn intersect_held(&self, summary: &Summary) -> SequenceSet {
-        SequenceSet::from_iter([summary.range.sequences]).intersect(&self.held.payloads)
-    }
-
     /// Returns the entries of `summary` that keep their headers when every rule has expired.
     fn list_kept_headers(&self, summary: &Summary) -> SequenceSet {
         let sequences = SequenceSet::from_iter([summary.range.sequences]);
@@ -135,22 +147,18 @@ impl StreamPlan {
         sequences.subtract(&deleted)
     }
 
-    /// Returns a digest of the rules and holds that apply to all of an extent that was received by
-    /// `received_at`, or 0 if no rule does. An extent with that tag need not be read again.
+    /// Returns a digest of the part of the expiry set and of the holds that applies to an extent that was received by
+    /// `received_at`, or 0 if the set has none of its events. An extent with that tag need not be read again.
     pub fn compute_tag(&self, summary: &Summary, received_at: Timestamp) -> u64 {
-        if !self.plan.may_have_expired(summary, received_at) {
-            return 0;
-        }
-        let is_due = |cutoff: &Timestamp| received_at < *cutoff;
-        let types: Vec<_> = self.plan.type_cutoffs.iter().map(|(name, cutoff)| (name, is_due(cutoff))).collect();
-        let policy = (types, self.plan.default_cutoff.as_ref().map(is_due), self.intersect_held(summary));
-        let encode_checksum = |bytes: postcard::Result<Vec<u8>>| {
-            u64::from(compute_checksum(&bytes.expect("serialization to a Vec cannot fail")))
-        };
-        let kept_headers = self.list_kept_headers(summary);
-        match received_at < self.plan.get_earliest_cutoff() && !kept_headers.is_empty() {
-            true => KEPT_HEADERS_TAG | encode_checksum(postcard::to_stdvec(&(policy, kept_headers))),
-            false => 1 << 32 | encode_checksum(postcard::to_stdvec(&policy)),
+        let (policy, kept_headers) =
+            (encode_payload_policy(&self.expiry, summary, received_at), self.list_kept_headers(summary));
+        if policy.is_empty() {
+            0
+        } else if received_at < self.deletion_cutoff && !kept_headers.is_empty() {
+            let bytes = postcard::to_extend(&kept_headers, policy).expect("serialization to a Vec cannot fail");
+            KEPT_HEADERS_TAG | u64::from(compute_checksum(&bytes))
+        } else {
+            PAYLOADS_TAG | u64::from(compute_checksum(&policy))
         }
     }
 
@@ -162,15 +170,15 @@ impl StreamPlan {
         let has_exposed_seed =
             policy_tag & CONCEALED_SEEDS_TAG == 0 && self.expiring_runs.overlaps(summary.range.sequences);
         let receipt = get_receipt(summary, policy_tag);
-        let applied_tag = (policy_tag % (1 << DATE_SHIFT)) & !CONCEALED_SEEDS_TAG;
-        let is_outdated = ![0, applied_tag].contains(&self.compute_tag(summary, receipt));
+        let is_outdated = ![0, get_applied_tag(policy_tag)].contains(&self.compute_tag(summary, receipt));
         !is_deleted && (has_exposed_seed || is_outdated || (receipt == Timestamp::MAX && self.can_date))
     }
 
-    /// Whether a payload of an extent with `summary` and `policy_tag` has expired, or may expire in this pass.
-    pub fn is_expiring(&self, summary: &Summary, policy_tag: u64) -> bool {
+    /// Whether a payload of an extent with `summary` has expired.
+    pub fn is_expiring(&self, summary: &Summary) -> bool {
+        let mut ranges = self.expiry.get_ranges().iter();
         summary.flags.intersects(SummaryFlags::REDACTED)
-            || self.plan.may_have_expired(summary, get_receipt(summary, policy_tag))
+            || ranges.any(|it| it.sequences.overlaps(summary.range.sequences) && it.types.may_match(summary))
     }
 
     /// Whether a tombstone can replace the range of `summary`, whatever its records are.
@@ -180,14 +188,14 @@ impl StreamPlan {
 
     /// Whether one of [`Self::copies`] lies within `sequences` of `branch`.
     pub fn has_copy(&self, branch: u32, sequences: SequenceRange) -> bool {
-        self.copies.iter().any(|(range, it)| *it == branch && sequences.contains(range.sequences.last))
+        self.copies.iter().any(|(range, copy)| copy.branch == branch && sequences.contains(range.sequences.last))
     }
 
     /// Whether every rule has expired for the range of `summary`, and it has nothing that is held or retained.
     fn is_unneeded(&self, summary: &Summary, received_at: Timestamp) -> bool {
         let sequences = summary.range.sequences;
-        received_at < self.plan.get_earliest_cutoff()
-            && self.expired.covers(sequences)
+        self.expired.covers(sequences)
+            && self.expiry.has_expired(&TypeSelection::all(), sequences, received_at)
             && !summary.flags.intersects(SummaryFlags::RETAINED)
             && !summary.flags.intersects(SummaryFlags::EXPIRED)
             && !self.held.payloads.overlaps(sequences)
@@ -229,8 +237,6 @@ impl StreamPlan {
             let summary = record.get_summary();
             let can_delete = self.can_delete(summary, received_at)
                 && SequenceSet::from_iter([summary.range.sequences]).intersect(proof_sequences).is_empty();
-            // A copy keeps its headers, whose anchors date the end of its expired span.
-            let received_at = if self.copies.contains_key(&summary.range) { Timestamp::MIN } else { received_at };
             let is_finished = |run: &mut Summary| !(can_delete && run.range.is_continued_by(&summary.range));
             output.extend(deleted.take_if(is_finished).map(create_tombstone));
             if can_delete {
@@ -240,10 +246,7 @@ impl StreamPlan {
                     Some(run) => run.merge(summary),
                     None => deleted = Some(summary.clone()),
                 }
-            } else if record.is_tombstone() || !self.plan.may_have_expired(summary, received_at) {
-                output.push(record);
-            } else if !self.intersect_held(summary).is_empty() {
-                counts.held_entries += summary.range.sequences.get_count();
+            } else if record.is_tombstone() || !self.is_expiring(summary) {
                 output.push(record);
             } else {
                 let redacted = self.redact_record(&record, received_at, digest_secret, &mut counts);
@@ -268,12 +271,15 @@ impl StreamPlan {
         counts: &mut ExpiryCounts,
     ) -> Result<Option<StoredRecord>, FormatError> {
         let mut removed = ExpiryCounts::default();
+        let (class, copy) = (record.get_summary().stream.class, self.copies.get(&record.get_summary().range));
         let redacted = rewrite_payloads(record, digest_secret, |entry| {
-            let is_expired = !entry.header.flags.retained && self.plan.is_expired(entry.event_type, received_at);
-            let Some(bytes) = entry.payload.get_bytes().filter(|_| is_expired) else { return false };
+            // A copy keeps its headers, whose anchors date the end of its expired span.
+            let original = copy.filter(|copy| entry.header.sequence <= copy.last_sequence);
+            let received_at = original.map_or(received_at, |copy| copy.received_at);
+            let is_expired = self.expiry.judge_entry(entry, class, received_at) == Verdict::Expired;
+            let Some(length) = is_expired.then(|| redact_payload(entry)).flatten() else { return false };
             removed.redacted_events += 1;
-            removed.payload_bytes += bytes.len() as u64;
-            entry.payload = Payload::Redacted { digest: entry.payload.compute_digest(entry.header.sequence) };
+            removed.payload_bytes += length as u64;
             true
         })?;
         *counts += removed;
@@ -290,7 +296,8 @@ mod tests {
     #[test]
     fn unexpired_extent_is_due_only_if_it_may_have_the_seed_of_an_expiring_run() {
         let plan = StreamPlan {
-            plan: Default::default(),
+            expiry: Default::default(),
+            deletion_cutoff: Timestamp::MIN,
             held: Default::default(),
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),

@@ -1,8 +1,8 @@
 //! Removes the salt seeds with which an expired payload could be guessed from its digest.
 
+use cbb_expiry::rewrite_payloads;
 use cbb_format::{
-    Compression, DecodedSegment, Entry, FormatError, Payload, Segment, SegmentBuilder, SequenceRange, SequenceSet,
-    StoredRecord, SummaryFlags, widen_to_salt_runs,
+    Entry, FormatError, Payload, SequenceRange, SequenceSet, StoredRecord, SummaryFlags, widen_to_salt_runs,
 };
 
 /// Set in the tag of an extent whose pages went through [`conceal_seeds`]. Release 0.1.0 wrote none.
@@ -38,38 +38,9 @@ fn conceal_record(record: &mut StoredRecord, concealed: &SequenceSet, digest_sec
     Ok(())
 }
 
-/// Returns `record` with the payloads as `edit_entry` leaves them, unless that returns false for every entry.
-/// It fails if the new entries have other hashes.
-pub(crate) fn rewrite_payloads(
-    record: &StoredRecord,
-    digest_secret: u64,
-    mut edit_entry: impl FnMut(&mut Entry<'_>) -> bool,
-) -> Result<Option<StoredRecord>, FormatError> {
-    let (segment, mut decoded) = (Segment::parse(record.segment.clone())?, DecodedSegment::default());
-    decoded.decode_unverified(&segment)?;
-    let mut builder = SegmentBuilder::new(segment.chain, segment.sequences.first, segment.previous_hash);
-    let mut has_change = false;
-    for mut entry in decoded.iter_entries() {
-        has_change |= edit_entry(&mut entry);
-        builder.push_entry(&entry);
-    }
-    if !has_change {
-        return Ok(None);
-    }
-    segment.seals.iter().for_each(|seal| builder.push_seal(seal));
-    let (segment, mut summary) = (Segment::parse(builder.finish(Compression::None))?, record.get_summary().clone());
-    decoded.decode(&segment)?;
-    if decoded.get_range() != summary.range {
-        return Err(FormatError::malformed("rewritten record", "its last hash differs from the original's"));
-    }
-    summary.payload_bytes = decoded.get_payloads().len() as u64;
-    summary.flags.insert_if(decoded.has_redaction(), SummaryFlags::REDACTED);
-    let digest_secret = (!record.metadata.get_token_digests().is_empty()).then_some(digest_secret);
-    Ok(Some(StoredRecord::new(summary, &segment, &decoded, digest_secret)))
-}
-
 #[cfg(test)]
 mod tests {
+    use cbb_format::{DecodedSegment, Segment};
     use cbb_storage::testing::TestChain;
 
     use super::*;

@@ -105,7 +105,7 @@ impl Context {
         [record, successor]: [&StoredRecord; 2],
         proof_sequences: &mut SequenceSet,
     ) -> Result<(), ArchiveError> {
-        let cutoff = unit.plan.as_ref().map_or(Timestamp::MIN, |plan| plan.plan.get_earliest_cutoff());
+        let cutoff = unit.plan.as_ref().map_or(Timestamp::MIN, |plan| plan.deletion_cutoff);
         let received_at = record.get_summary().received_at;
         if (cutoff..Timestamp::MAX).contains(&received_at) && successor.get_summary().received_at < cutoff {
             self.add_proof_sequences(record.get_summary().clone(), proof_sequences).await?;

@@ -41,7 +41,7 @@ impl EncodedPage {
 }
 
 impl Context {
-    /// Like [`Self::write_shard`], and plans again once if entries have left the index since the plan. That happens when a
+    /// Commits the expiries of `pass` and calls [`Self::write_shard`]. It plans again once if entries have left the index since the plan. That happens when a
     /// read finds that another primary has replaced and deleted an extent of a fork.
     pub async fn write_shard_with_retry(
         &self,
@@ -49,10 +49,20 @@ impl Context {
         pass: &Pass,
         add_progress: &(dyn Fn(PassReport) + Sync),
     ) -> Result<(), ArchiveError> {
-        match self.write_shard(shard, pass, add_progress).await {
+        let write_shard = async || {
+            let (pass, held_entries) = self.commit_expiry(shard, pass).await?;
+            self.write_shard(shard, &pass, add_progress).await?;
+            let expiry = ExpiryCounts { held_entries, ..ExpiryCounts::default() };
+            add_progress(PassReport {
+                expiry: if shard.is_primary { expiry } else { Default::default() },
+                ..Default::default()
+            });
+            Ok(())
+        };
+        match write_shard().await {
             Err(ArchiveError::Store(cbb_storage::StoreError::Corrupt { .. })) => {
                 self.import_entries(&[]).await?;
-                self.write_shard(shard, pass, add_progress).await
+                write_shard().await
             }
             result => result,
         }

@@ -138,8 +138,15 @@ pub enum RetentionCommand {
         /// The present time.
         time: i64,
     },
-    /// Notes the cutoffs of an expiry that each replica must apply to its own copy.
+    /// Notes the cutoffs of an expiry. Only a release without the expiry set writes this command.
     AdvanceCutoffs(ExpiryCutoffs),
+    /// Adds to the expiry set.
+    ExtendExpirySet {
+        /// [`Retention::get_policy_version`] of the rules and holds that decided `changes`, if a pass decided them.
+        policy_version: Option<u64>,
+        /// The additions.
+        changes: Vec<cbb_expiry::ExpiryChange>,
+    },
 }
 
 /// The retention state.
@@ -165,6 +172,12 @@ impl Retention {
         self.change_count + holds.iter().len() as u64
     }
 
+    /// Fails if a rule has changed or a hold was created since `policy_version`.
+    pub(crate) fn check_policy_version(&self, policy_version: u64, holds: &Holds) -> Result<(), CommandError> {
+        let reason = "a rule or a hold has changed since the expiry was planned";
+        (policy_version == self.get_policy_version(holds)).then_some(()).ok_or(CommandError::Conflict(reason.into()))
+    }
+
     pub(crate) fn apply(
         &mut self,
         command: RetentionCommand,
@@ -180,6 +193,7 @@ impl Retention {
                     grace.start_period(earlier_rules, time);
                 }
             }
+            RetentionCommand::ExtendExpirySet { .. } => unreachable!("the control state has the expiry set"),
             RetentionCommand::AdvanceCutoffs(cutoffs) => grace.advance_cutoffs(&cutoffs),
             RetentionCommand::ChangeRules(change) => {
                 Arc::make_mut(&mut self.rules).apply_change(&change)?;
@@ -190,10 +204,7 @@ impl Retention {
                 }
             }
             RetentionCommand::RecordExpiry(expiry) => {
-                if expiry.policy_version != self.get_policy_version(holds) {
-                    let reason = "a rule or a hold has changed since the expiry was planned";
-                    return Err(CommandError::Conflict(reason.into()));
-                }
+                self.check_policy_version(expiry.policy_version, holds)?;
                 self.expiries.push_back(expiry);
                 if self.expiries.len() > MAX_LISTED_EXPIRIES {
                     self.expiries.pop_front();

@@ -100,7 +100,7 @@ impl RetentionGrace {
         self.periods.iter().filter(delays_rules).map(|period| period.ends_at).max()
     }
 
-    /// Returns the latest cutoffs that a replica without an archive has applied. The others follow without a delay.
+    /// Returns the latest cutoffs that a release without the expiry set has applied.
     pub fn get_applied_cutoffs(&self) -> &Arc<ExpiryCutoffs> {
         &self.applied_cutoffs
     }

@@ -89,6 +89,9 @@ pub struct ControlState {
     /// The eras and the gaps of this history.
     #[serde(default)]
     pub lineage: Lineage,
+    /// What retention has deleted. Every read enforces it.
+    #[serde(default)]
+    pub expiry_set: cbb_expiry::ExpirySet,
 }
 
 impl ControlState {
@@ -116,6 +119,7 @@ impl ControlState {
             fixed_locations: Default::default(),
             audit_periods: Default::default(),
             lineage: Default::default(),
+            expiry_set: Default::default(),
         };
         state.start_log_origin();
         state
@@ -227,7 +231,7 @@ impl ControlState {
             Command::Hold(command) => self.holds.apply(command),
             Command::Transparency(command) => self.apply_transparency_command(command),
             Command::Lineage(command) => self.apply_lineage_command(command),
-            Command::Retention(command) => self.retention.apply(command, &self.holds, &mut self.retention_grace),
+            Command::Retention(command) => self.apply_retention_command(command),
             Command::AttestAudit { node, period } => {
                 self.audit_periods.insert(node, period);
                 Ok(())

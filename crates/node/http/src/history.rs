@@ -4,20 +4,22 @@ use axum::extract::State;
 use cbb_api::access::Permission;
 use cbb_api::history::{
     ChangeRetention, CreateHold, CreatedHold, ExpiryInfo, HoldInfo, HoldList, JobId, JobKind, JobStatus, ReleaseHold,
-    RetentionPolicy, StartJob,
+    ReleaseWithheld, RetentionPolicy, StartJob,
 };
 use cbb_api::query::{Circle, SelectionRequest};
 use cbb_api::window::format_time;
 use cbb_control_state::{
     Command, CommandError, ControlState, Hold, HoldCommand, HoldSelection, RetentionChange, RetentionCommand,
+    create_expiry_commands,
 };
+use cbb_format::{ChainId, SequenceRange, SequenceSet};
 use cbb_query::QueryError;
 use cbb_server::history::jobs::poll_job;
 use cbb_server::history::{convert_hold, find_retention_pause, list_expired_robots};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::lookup::find_site;
+use crate::lookup::{find_robot, find_site};
 use crate::query::{check_window, resolve_selection};
 use crate::{AppState, HttpError, Json, Principal, Query};
 
@@ -26,6 +28,7 @@ pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
         .routes(routes!(list_holds, create_hold))
         .routes(routes!(release_hold))
         .routes(routes!(get_retention, change_retention))
+        .routes(routes!(release_withheld))
         .routes(routes!(get_job, start_job))
 }
 
@@ -183,6 +186,37 @@ async fn change_retention(
     let command = Command::Retention(RetentionCommand::ChangeRulesWithGrace { change, time });
     state.propose_audited(&principal, "retention.change", None, &request, command).await?;
     Ok(Json(RetentionPolicy { unrecorded_types, ..describe_retention(&state.node.control.get_state(), time) }))
+}
+
+/// Serves the withheld records among `ranges` that have arrived so far.
+pub(crate) async fn release_ranges(
+    state: &AppState,
+    ranges: impl IntoIterator<Item = (ChainId, SequenceSet)>,
+) -> Result<(), HttpError> {
+    // A receipt is an upper bound on the time, by the clock of another node.
+    let time = state.get_confirmed_time().await?.saturating_add(cbb_query::RECEIPT_MARGIN_NS);
+    let registry = state.get_confirmed_state().await?;
+    let changes =
+        ranges.into_iter().flat_map(|(chain, sequences)| registry.list_release_changes(chain, &sequences, time));
+    for command in create_expiry_commands(None, &Vec::from_iter(changes)) {
+        state.node.control.propose(command).await?;
+    }
+    Ok(())
+}
+
+/// Serves the payloads that a robot has uploaded so far for sequences that had already expired.
+#[utoipa::path(post, path = "/v1/retention/release", tag = "history", request_body = ReleaseWithheld, responses((status = 200, body = RetentionPolicy)))]
+async fn release_withheld(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<ReleaseWithheld>,
+) -> Result<Json<RetentionPolicy>, HttpError> {
+    principal.authorize_all_sites(Permission::Administer)?;
+    let registry = state.get_confirmed_state().await?;
+    let chains = find_robot(&registry, &request.robot)?.chains.clone();
+    state.record_audit(&principal, "retention.release", None, &request).await?;
+    release_ranges(&state, chains.iter().map(|chain| (chain.id, SequenceSet::from_iter([SequenceRange::ALL])))).await?;
+    Ok(Json(describe_retention(&state.node.control.get_state(), state.node.get_wall_time())))
 }
 
 /// Starts a scrub, an archiving pass or a retention pass on every node.

@@ -1,18 +1,22 @@
 //! Saves the spool of a wrecked robot.
 
+use std::collections::BTreeMap;
+
 use axum::extract::State;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use cbb_api::access::Permission;
 use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, RefusedSegment, SalvageRequest, SalvageResponse};
+use cbb_format::{ChainId, Segment, SequenceSet};
 use cbb_replica::SubmitError;
-use cbb_server::history::{ExpiryMatch, match_expired_entries};
+use cbb_server::history::{CopyStatus, find_salvaged_copies};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::history::release_ranges;
 use crate::lookup::{find_robot, get_site_name};
 use crate::{AppState, HttpError, Json, Principal};
 
@@ -51,18 +55,22 @@ async fn salvage_segments(
         json!({ "robot": request.robot, "segment_count": segment_count, "include_expired": request.include_expired });
     state.record_audit(&principal, "robot.salvage", Some(site), &details).await?;
 
-    let matches = (match_expired_entries(&state.node, robot.id, segments.clone()).await).map_err(|cause| {
+    let matches = (find_salvaged_copies(&state.node, robot.id, segments.clone()).await).map_err(|cause| {
         HttpError::unavailable(format!("cannot check which entries are saved or have expired: {cause}"))
     })?;
     let (replica, user, include_expired) = (&state.node.replica, &principal.name, request.include_expired);
-    let submit = |(segment, expiry): (Bytes, ExpiryMatch)| async move {
-        match expiry {
-            ExpiryMatch::Saved | ExpiryMatch::Proven => Ok(()),
-            ExpiryMatch::Probable if !include_expired => Err(SubmitError::Invalid(EXPIRED_CAUSE.into())),
-            ExpiryMatch::Unknown if !include_expired => Err(SubmitError::Invalid(UNKNOWN_CAUSE.into())),
+    let submit = |(segment, status): (Bytes, CopyStatus)| async move {
+        match status {
+            CopyStatus::Saved => Ok(()),
+            CopyStatus::Deleted if !include_expired => Err(SubmitError::Invalid(EXPIRED_CAUSE.into())),
+            CopyStatus::Unknown if !include_expired => Err(SubmitError::Invalid(UNKNOWN_CAUSE.into())),
             _ => replica.submit_segment(robot.id, segment, user).await.map(drop),
         }
     };
+    let mut released = BTreeMap::<ChainId, SequenceSet>::new();
+    for segment in segments.iter().filter(|_| include_expired).filter_map(|it| Segment::parse(it.clone()).ok()) {
+        released.entry(segment.chain).or_default().insert(segment.sequences);
+    }
     let mut segments = segments.into_iter().zip(matches);
     let first_result = stream::iter(segments.next()).then(submit);
     let results = first_result.chain(stream::iter(segments).map(submit).buffered(MAX_CONCURRENT_SEGMENTS));
@@ -74,6 +82,12 @@ async fn salvage_segments(
             Err(SubmitError::Invalid(cause)) => refused.push(RefusedSegment { index, cause }),
             Err(SubmitError::Unavailable(cause)) => return Err(HttpError::unavailable(cause)),
         }
+    }
+    released.retain(|chain, _| {
+        robot.chains.iter().any(|it| it.id == *chain) && !registry.expiry_set.get_chain(chain).get_ranges().is_empty()
+    });
+    if !released.is_empty() {
+        release_ranges(&state, released).await?;
     }
     Ok(Json(SalvageResponse { refused }))
 }

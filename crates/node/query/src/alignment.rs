@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_evidence::{DecodedRobot, FirstLeafEnds, LogRange};
+use cbb_evidence::{DecodedRobot, EvidenceError, FirstLeafEnds, LogRange};
+use cbb_expiry::TypeSelection;
 use cbb_format::{ChainId, RobotId, SequenceSet, StreamKey, Summary};
 use cbb_merkle::{LogProofs, RangeLeaf};
 use cbb_platform::WorkClass;
@@ -104,7 +105,8 @@ fn create_range_request(robot: RobotId, LogRange { chain, sequences, .. }: LogRa
 
 /// Extends each run to the end of its last leaf. Returns the entries whose leaves a run needs besides.
 ///
-/// If the end of that leaf has expired, the run is logged again, for the next attempt.
+/// If the end of that leaf has been deleted, the run's entries in the leaf cannot be proven. Those that have expired too
+/// came from a replica that has yet to delete them, and are removed. Others are logged again, for the next attempt.
 async fn align_runs(
     loader: &mut Loader<'_>,
     log: &ProofSource,
@@ -150,20 +152,25 @@ async fn align_runs(
         if leaves.is_empty() && robot.get_clock_error_bound() == header.site.clock_error_bound_ns {
             return Ok((id, robot, Vec::new(), Vec::new()));
         }
-        let header = header.clone();
+        let (header, expiry_set) = (header.clone(), session.state.expiry_set.clone());
         let job = move || {
-            let mut result = robot.align_with_log(&header, extended.as_ref().unwrap_or(&leaves), remainders);
-            if extended.is_some() && result.is_ok() {
+            robot.align_with_log(&header, extended.as_ref().unwrap_or(&leaves), remainders)?;
+            if extended.is_some() {
                 // The receipts must agree with the true leaves.
-                result = robot.align_with_log(&header, &leaves, Vec::new());
+                robot.align_with_log(&header, &leaves, Vec::new())?;
             }
-            let next_entries = robot.list_entries_after_unlogged_seals(&header, &leaves);
             let expired = Vec::from_iter(tombstones.iter().map(|record| {
                 let Summary { stream, range, .. } = record.get_summary();
                 LogRange { chain: stream.chain, class: stream.class, sequences: range.sequences }
             }));
-            let unprovable = robot.list_unprovable_entries(&header, &leaves, &expired);
-            result.map(|()| (id, robot, next_entries, unprovable))
+            let mut unprovable = robot.list_unprovable_entries(&header, &leaves, &expired);
+            let has_expired = |range: &mut LogRange| {
+                expiry_set.get_chain(&range.chain).has_expired(&TypeSelection::all(), range.sequences, i64::MIN)
+            };
+            let expired = Vec::from_iter(unprovable.extract_if(.., has_expired));
+            unprovable.extend(robot.omit_expired_entries(&header, &leaves, expired)?);
+            let next_entries = robot.list_entries_after_unlogged_seals(&header, &leaves);
+            Ok::<_, EvidenceError>((id, robot, next_entries, unprovable))
         };
         Ok::<_, QueryError>(session.platform.run_blocking(WorkClass::Query, job).await?)
     };

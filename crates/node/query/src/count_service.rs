@@ -80,6 +80,8 @@ pub(crate) struct CountMatches {
     pub(crate) fields: Vec<CountField>,
     pub(crate) time_zone: String,
     pub(crate) streams: Vec<CountedStream>,
+    /// As [`crate::scan::Scan::expiry_set`].
+    pub(crate) expiry_set: cbb_expiry::ExpirySet,
 }
 
 impl Rpc for CountMatches {
@@ -120,7 +122,8 @@ impl Service {
         let (window, policy) =
             (context.request.window, ClockPolicy::new(context.request.clock_error_bound_ns, enrolled_at));
         let is_forked = get_status()?.is_forked || is_forked;
-        let filter = StreamFilter { stream, is_forked, filter: context.filter.clone(), window, policy };
+        let expiry_set = context.request.expiry_set.clone();
+        let filter = StreamFilter { stream, is_forked, filter: context.filter.clone(), window, policy, expiry_set };
         let is_unique = !is_forked && stream.class == StreamClass::Sealed;
         let mut count = StreamCount { remainder: sequences.clone(), ..StreamCount::default() };
         while let Some(&range) = count.remainder.get_ranges().first()

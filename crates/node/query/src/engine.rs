@@ -324,6 +324,8 @@ impl ScopedEngine {
             holders: HolderClient::new(cluster.clone()),
             replica: replica.clone(),
             stats: stats.clone(),
+            expiry_set: state.expiry_set.clone(),
+            digest_secret: state.fleet.get_digest_secret(),
             is_last_attempt,
         });
         Session {

@@ -249,6 +249,13 @@ async fn finish_export(
         confirm_new_targets(&mut loader).await?;
         proofs = prove_evidence(&mut loader, log, None, timeout.saturating_sub(started_at.elapsed())).await?;
     }
+    let removed = loader.omit_other_sites(&proofs).await?;
+    loader.forget_targets(&removed);
+    // The order or a status can need a removed target, whose run may then have to be removed again.
+    if !removed.is_empty() && confirm_new_targets(&mut loader).await? {
+        proofs = prove_evidence(&mut loader, log, None, timeout.saturating_sub(started_at.elapsed())).await?;
+        loader.omit_other_sites(&proofs).await?;
+    }
     proofs.merge(seal_proofs.proofs);
     session.timer.end_phase("seals");
     check_moves(&loader).await?;

@@ -8,8 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_control_state::Robot;
 use cbb_evidence::{DefectRecord, EvidenceError, EvidenceSegment};
+use cbb_expiry::ExpirySet;
 use cbb_format::{CitationDigest, NodeId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags};
-use cbb_platform::Platform;
+use cbb_platform::{Platform, WorkClass};
 use cbb_replica::Replica;
 use cbb_spill::retain_bytes;
 
@@ -55,6 +56,9 @@ pub(crate) struct Fetcher {
     pub(crate) holders: HolderClient,
     pub(crate) replica: Replica,
     pub(crate) stats: Arc<QueryStats>,
+    /// The set of the attempt's control state, which can be later than that of a replica.
+    pub(crate) expiry_set: ExpirySet,
+    pub(crate) digest_secret: u64,
     /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
     pub(crate) is_last_attempt: bool,
 }
@@ -124,8 +128,10 @@ impl Fetcher {
                 if !unsaved.is_empty() && can_repair {
                     can_repair = self.repair_records(unsaved).await;
                 }
-                tombstones.extend(page.records.iter().filter(|record| record.is_tombstone()).cloned());
-                for record in page.records.iter().filter(|record| !record.is_tombstone()) {
+                // The repair has written the records with their withheld payloads.
+                let records = self.filter_records(page.records).await?;
+                tombstones.extend(records.iter().filter(|record| record.is_tombstone()).cloned());
+                for record in records.iter().filter(|record| !record.is_tombstone()) {
                     // A restore can have lost the key and each entry that introduces it, and no retry helps then.
                     if self.is_last_attempt && has_unregistered_key(&plan.robot, record) {
                         unreadable.push(describe_unreadable(stream.chain, record.get_summary().range.sequences));
@@ -157,6 +163,19 @@ impl Fetcher {
             is_confirmed,
             revoked,
             is_available,
+        })
+    }
+
+    /// Returns `records` without their expired payloads.
+    async fn filter_records(&self, records: Vec<StoredRecord>) -> Result<Vec<StoredRecord>, QueryError> {
+        if !records.iter().any(|record| self.expiry_set.may_filter(record.get_summary())) {
+            return Ok(records);
+        }
+        let (expiry_set, digest_secret) = (self.expiry_set.clone(), self.digest_secret);
+        let filter = move || expiry_set.filter_records(records, digest_secret);
+        let records = self.platform.run_blocking(WorkClass::Query, filter).await;
+        records.map_err(|error| {
+            QueryError::Interrupted(format!("cannot remove the expired payloads of a record: {error}"))
         })
     }
 

@@ -4,7 +4,7 @@ use cbb_format::TimeInterval;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_control_state::{Robot, Site};
+use cbb_control_state::{Robot, Site, SiteInterval};
 use cbb_evidence::{Answer, Selection};
 use cbb_format::{FindingKind, NameHash};
 use futures::future::try_join_all;
@@ -208,8 +208,18 @@ impl Session {
             let is_fixed = !self.state.get_fixed_locations(robot.id).is_empty();
             let has_moved =
                 robot.site_history.iter().skip(1).any(|it| (selection.from..=selection.to).contains(&it.since));
+            // A seal around the window can have the zone and the bounding box of another site.
+            let is_in_scope = |interval: &SiteInterval| {
+                self.state.sites.get(interval.site).is_some_and(|site| self.sites.contains(&site.name))
+            };
+            let is_readable = robot.site_history.len() == 1 || robot.site_history.iter().all(is_in_scope);
             Need::Window {
-                accepts_seals: robot.chains.len() == 1 && !has_moved && !is_forked && !is_fixed && !is_retired,
+                accepts_seals: robot.chains.len() == 1
+                    && is_readable
+                    && !has_moved
+                    && !is_forked
+                    && !is_fixed
+                    && !is_retired,
             }
         };
         let robots = robots.filter(|robot| robot.can_have_events_in(site.id, selection.from, selection.to));

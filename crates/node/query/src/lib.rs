@@ -59,6 +59,7 @@ mod retained_search;
 mod revocation;
 mod scan;
 mod scan_expiry;
+mod scope_filter;
 mod seal_proofs;
 mod search;
 mod search_coverage;

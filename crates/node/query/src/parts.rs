@@ -38,6 +38,7 @@ fn list_requests(ticket: &[u8], sections: Vec<PartSection>, key: &SigningKey, us
         section,
         signer,
         user,
+        expiry_set: Default::default(),
     };
     (0..).zip(sections).map(create_request).collect()
 }
@@ -137,10 +138,12 @@ impl Engine {
         concurrency: usize,
     ) -> impl Stream<Item = io::Result<Bytes>> + use<> {
         let (engine, holders) = (self.clone(), Arc::new(HolderClient::new(self.cluster.clone())));
-        let request_section = move |request: EncodeSection| {
+        let request_section = move |mut request: EncodeSection| {
             let (engine, holders) = (engine.clone(), holders.clone());
             async move {
                 let (stream, sequences) = (request.section.stream, request.section.get_sequences());
+                // A ticket can be older than an expiry.
+                request.expiry_set = engine.cluster.control.get_state().expiry_set.select_chains([stream.chain]);
                 let mut nodes = holders.rank_holders(&stream, &engine.list_replicas(&request.section));
                 let section = holders.call(&mut nodes, &request, |(), bytes| std::future::ready(Ok(bytes))).await;
                 let section: Bytes = section.ok_or_else(|| {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cbb_causality::{ClockPolicy, Interval, RECEIPT_DELAY_NS, Window, estimate_summary_times, to_signed_time};
 use cbb_control_state::Robot;
+use cbb_expiry::ExpirySet;
 use cbb_format::{
     DecodedSegment, Entry, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
     TimeInterval,
@@ -211,6 +212,8 @@ pub(crate) struct Scan {
     /// The best matches so far, which a new one must improve on. With a limit of 0, nothing is scanned.
     pub(crate) best: BestMatches,
     pub(crate) robots: Vec<ScannedRobot>,
+    /// What the coordinator knows to have expired of `robots`, if that can change the matches.
+    pub(crate) expiry_set: ExpirySet,
 }
 
 /// The progress in one stream.
@@ -238,6 +241,8 @@ pub(crate) struct StreamFilter {
     pub(crate) filter: Arc<EventFilter>,
     pub(crate) window: Window,
     pub(crate) policy: ClockPolicy,
+    /// As [`Scan::expiry_set`].
+    pub(crate) expiry_set: ExpirySet,
 }
 
 /// The records of one block whose summaries allow a match.
@@ -284,7 +289,7 @@ pub(crate) struct Progress {
 
 impl Service {
     pub(crate) async fn scan(&self, request: Scan) -> Result<(Vec<Match>, Vec<StreamScan>), ServiceError> {
-        let Scan { window, clock_error_bound_ns, filter, mut best, robots } = request;
+        let Scan { window, clock_error_bound_ns, filter, mut best, robots, expiry_set } = request;
         let (filter, deadline, mut scans) = (Arc::new(filter), Instant::now() + SCAN_DURATION, Vec::new());
         for robot in &robots {
             for status in self.store.list_streams(robot.robot) {
@@ -295,6 +300,7 @@ impl Service {
                     filter: filter.clone(),
                     window,
                     policy,
+                    expiry_set: expiry_set.clone(),
                 };
                 scans.push(self.start_scan(filter, robot, status));
             }
@@ -521,10 +527,12 @@ impl Candidates {
     /// Calls `visit` with each match and the bounds of its entry, record by record. It decompresses payloads
     /// only for a condition on them, and counts those in `tally`. Returns whether retention can have deleted a match.
     pub(crate) fn visit_matches(
-        self,
+        mut self,
         tally: &mut FieldTally,
         mut visit: impl FnMut(&Entry<'_>, Interval),
     ) -> Result<ScanExpiry, ServiceError> {
+        // No token digest of the result is read.
+        self.records = self.records.take().map(|it| self.filter.expiry_set.filter_records(it, 0)).transpose()?;
         // A read from the archive can be later than the search of the index.
         let has_tombstone = self.records.iter().flatten().any(StoredRecord::is_tombstone);
         let mut expiry =
@@ -614,7 +622,14 @@ mod tests {
         block.anchors[..3].iter_mut().for_each(|anchor| anchor.request_monotonic_time -= 300_000_000);
         block.anchors[..3].iter_mut().for_each(|anchor| anchor.node_time.earliest -= 200_000_000);
         let (policy, window) = (ClockPolicy::new(0, 0), Window { from: 0, to: i64::MAX });
-        let filter = StreamFilter { stream: chain.stream, is_forked: false, filter: Arc::default(), window, policy };
+        let filter = StreamFilter {
+            stream: chain.stream,
+            is_forked: false,
+            filter: Arc::default(),
+            window,
+            policy,
+            expiry_set: Default::default(),
+        };
         let times = estimate_summary_times([&block].into_iter(), &policy)[0];
         let candidates = Candidates { filter, records: None, sequences: block.range.sequences, block, times };
         let monotonic_time = chain.entries[100].header.monotonic_time;
@@ -635,7 +650,14 @@ mod tests {
         let chain = cbb_storage::testing::TestChain::generate(1, 50);
         let block = Summary { received_at: i64::MAX, ..chain.build_record(1, 49).get_summary().clone() };
         let (policy, window) = (ClockPolicy::new(0, 0), Window { from: 0, to: i64::MAX });
-        let filter = StreamFilter { stream: chain.stream, is_forked: false, filter: Arc::default(), window, policy };
+        let filter = StreamFilter {
+            stream: chain.stream,
+            is_forked: false,
+            filter: Arc::default(),
+            window,
+            policy,
+            expiry_set: Default::default(),
+        };
         let create_interval =
             |sequence, width| Interval::new(chain.get_time(sequence), chain.get_time(sequence) + width);
         let times = [create_interval(1, 200_000_000), create_interval(49, 1_000_000)];

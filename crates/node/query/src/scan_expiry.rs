@@ -81,8 +81,14 @@ mod tests {
         {
             let (window, policy) =
                 (Window { from: chain.get_time(first), to: chain.get_time(last) }, ClockPolicy::new(0, 0));
-            let filter =
-                StreamFilter { stream: chain.stream, is_forked: false, filter: Arc::default(), window, policy };
+            let filter = StreamFilter {
+                stream: chain.stream,
+                is_forked: false,
+                filter: Arc::default(),
+                window,
+                policy,
+                expiry_set: Default::default(),
+            };
             let find = move |index: &StreamIndex<'_>| ScanExpiry::from_tombstones(index, SequenceRange::ALL, &filter);
             assert_eq!(store.search_stream(&chain.stream, find).await.unwrap(), expected, "{first} to {last}");
         }

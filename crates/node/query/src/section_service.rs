@@ -17,6 +17,8 @@ pub(crate) struct EncodeSection {
     /// The recorder key of the plan's manifest.
     pub(crate) signer: PublicKey,
     pub(crate) user: u64,
+    /// What the node that serves the part knows to have expired of the chain.
+    pub(crate) expiry_set: cbb_expiry::ExpirySet,
 }
 
 impl Rpc for EncodeSection {
@@ -27,13 +29,14 @@ impl Rpc for EncodeSection {
 
 impl Service {
     pub(crate) async fn encode_section(&self, request: EncodeSection) -> Result<((), Bytes), ServiceError> {
-        let EncodeSection { id, section, signer, .. } = request;
+        let EncodeSection { id, section, signer, expiry_set, .. } = request;
         let selection = [section.get_sequences()].into_iter().collect();
         let records = self.store.read_selected_records(&section.stream, selection, usize::MAX).await?.records;
         let state = self.control.get_state();
         let encode = move || {
             let key = state.transparency.settings.derive_recorder_key();
             (key.get_public_key() == signer).then_some(()).ok_or(ServiceError::OtherRecorderKey)?;
+            let records = expiry_set.filter_records(records, state.fleet.get_digest_secret())?;
             Ok(((), section.encode(id, &records, &key)?))
         };
         self.platform.run_blocking(WorkClass::Query, encode).await

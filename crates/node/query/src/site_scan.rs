@@ -220,6 +220,15 @@ impl SiteScan<'_> {
         }
     }
 
+    /// Returns the part of the expiry set that can change the matches of `group`.
+    fn select_expiry_set(&self, group: &Group<'_>) -> cbb_expiry::ExpirySet {
+        // A condition on headers matches an entry with or without its payload, but no omitted copy under a revoked key.
+        let is_affected =
+            |robot: &&Arc<Robot>| group.filter.needs_payload() || robot.keys.iter().any(|key| key.revocation.is_some());
+        let chains = group.robots.values().filter(is_affected).flat_map(|robot| &robot.chains);
+        self.session.state.expiry_set.select_chains(chains.map(|chain| chain.id))
+    }
+
     /// Runs one round on a quorum, and adds its matches and reasons to the outcome.
     async fn scan_robots(&self, group: &Group<'_>, robots: &[ScannedRobot]) -> Result<Replies, QueryError> {
         let request = Scan {
@@ -228,6 +237,7 @@ impl SiteScan<'_> {
             filter: group.filter.clone(),
             best: self.outcome.lock().best.clone(),
             robots: robots.to_vec(),
+            expiry_set: self.select_expiry_set(group),
         };
         let (quorum, mut replies) = (self.session.shards.read_quorum(group.shard, request).await?, Vec::new());
         for (node, (matches, streams)) in quorum.replies {
@@ -285,6 +295,7 @@ impl SiteScan<'_> {
                     filter: group.filter.clone(),
                     fields: fields.to_vec(),
                     time_zone: group.site.time_zone.clone(),
+                    expiry_set: self.select_expiry_set(group),
                     streams: streams.filter(|stream| !stream.sequences.is_empty()).collect(),
                 };
                 if request.streams.is_empty() {

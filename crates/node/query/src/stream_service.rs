@@ -1,7 +1,7 @@
 //! The replica's side of streaming: it says which of its records can be sent without decoding them.
 
 use cbb_evidence::{CitedEntry, StreamCriteria, StreamPlanner, StreamedEntries};
-use cbb_format::{SequenceRange, SequenceSet, StreamKey};
+use cbb_format::{SequenceRange, SequenceSet, StreamKey, SummaryFlags};
 use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub(crate) struct PlanStream {
     pub(crate) sequences: SequenceSet,
     /// The part of `sequences` that a quorum holds.
     pub(crate) saved: SequenceSet,
+    /// What the coordinator knows to have expired of the chain.
+    pub(crate) expiry_set: cbb_expiry::ExpirySet,
 }
 
 /// The answer to [`PlanStream`].
@@ -39,9 +41,13 @@ impl Rpc for PlanStream {
 
 impl Service {
     pub(crate) async fn plan_stream(&self, request: PlanStream) -> Result<StreamReply, ServiceError> {
-        let PlanStream { criteria, clock_error_bound_ns, enrolled_at, stream, sequences, saved } = request;
+        let PlanStream { criteria, clock_error_bound_ns, enrolled_at, stream, sequences, saved, expiry_set } = request;
         let confirmed = self.verdicts.list_confirmed_entries(&stream);
-        let records = self.store.read_selected_metadata(&stream, sequences).await?;
+        let mut records = self.store.read_selected_metadata(&stream, sequences).await?;
+        // A record with an expired payload is not streamed, whether or not this replica has rewritten it.
+        for summary in records.iter_mut().map(|record| &mut record.summary) {
+            summary.flags.insert_if(expiry_set.may_filter(summary), SummaryFlags::REDACTED);
+        }
         if self.store.list_streams(stream.robot).iter().any(|status| status.key == stream && status.is_forked) {
             return Ok(StreamReply { entries: None, confirmed: Vec::new() });
         }

@@ -3,7 +3,7 @@
 //! This node decodes only the entries around the [`StreamedEntries`]. If those turn out not to confirm them,
 //! as after a fork, it decodes the robot's other entries too.
 
-use cbb_evidence::{RobotRecord, SiteScope, StreamCriteria, StreamedEntries};
+use cbb_evidence::{Interval, RobotRecord, SiteScope, StreamCriteria, StreamedEntries};
 use cbb_format::{NANOSECONDS_PER_SECOND, StreamClass};
 use futures::{StreamExt, stream};
 
@@ -19,6 +19,8 @@ const STREAMED_ENTRY_BYTES: u64 = 32;
 /// The memory of an entry's share of its record's metadata.
 const METADATA_ENTRY_BYTES: u64 = 80;
 const MAX_CONCURRENT_REQUESTS: u64 = 64;
+/// Exceeds the duration of a leaf of the log, with the uncertainty of its entries' times.
+const MOVE_MARGIN_NS: i64 = 60 * NANOSECONDS_PER_SECOND;
 /// The stitcher's verdicts are not used for a window this close to what retention has deleted.
 const EXPIRY_MARGIN_NS: i64 = 86_400 * NANOSECONDS_PER_SECOND;
 
@@ -77,6 +79,10 @@ impl Loader<'_> {
             && robot.keys.iter().all(|key| key.revocation.is_none())
             && plan.count_entries() * METADATA_ENTRY_BYTES <= self.session.options.memory_bytes / 2;
         let record = is_regular.then(|| RobotRecord::from_placements(&self.session.state, robot))?;
+        // A bundle loses the entries next to a move that the caller may not follow, and a part cannot be withdrawn.
+        let nearby =
+            Interval::new(selection.from.saturating_sub(MOVE_MARGIN_NS), selection.to.saturating_add(MOVE_MARGIN_NS));
+        self.session.sites.covers(&record, nearby).then_some(())?;
         let windows = SiteScope::Sites([selection.site.clone()].into()).list_windows(&record, criteria.window);
         let window = windows.into_iter().max_by_key(|window| window.to.saturating_sub(window.from))?;
         let list_entries = |needs_saving: bool| {
@@ -90,6 +96,7 @@ impl Loader<'_> {
             stream,
             sequences: list_entries(false),
             saved: list_entries(true),
+            expiry_set: self.session.state.expiry_set.select_chains([stream.chain]),
         })
     }
 

@@ -99,11 +99,24 @@ impl Flusher {
             Err(error) => return disk.fail(error),
         };
         if kind == FileKind::Log && !is_renamed {
-            disk.directory.close_file(id, kind);
-            let replaced = self.spare_log.lock().replace(id);
-            if let Some(spare) = replaced {
-                disk.run_read(move |disk| disk.directory.remove_file(spare, kind)).await;
-            }
+            self.recycle_log(id).await;
+        }
+    }
+
+    /// Keeps the flushed log `id` for the next log. Retention does not reach its
+    /// records, so they are gone within two periods of `max_log_age`: overwritten, truncated or removed.
+    async fn recycle_log(&self, id: FileId) {
+        let (disk, kind) = (&self.tables.disk, FileKind::Log);
+        let remove_log = |id| disk.run_read(move |disk| disk.directory.remove_file(id, kind));
+        disk.directory.close_file(id, kind);
+        let replaced = self.spare_log.lock().replace(id);
+        if let Some(spare) = replaced {
+            remove_log(spare).await;
+        }
+        tokio::time::sleep(disk.config.max_log_age).await;
+        let unused = self.spare_log.lock().take_if(|spare| *spare == id);
+        if let Some(spare) = unused {
+            remove_log(spare).await;
         }
     }
 
@@ -165,6 +178,8 @@ impl Flusher {
             rewrite.writer.push(block.clone())?;
             rewrite.next_index += 1;
         }
+        // The next log must not inherit the end of a longer predecessor of this one.
+        disk.directory.open_writable(id, FileKind::Log)?.truncate(self.tables.get_log(id).length)?;
         self.rewrite_backoff.lock().record_outcome(true);
         Ok(self.finish_table(rewrite.writer.finish(disk)?, &rewrite.blocks))
     }

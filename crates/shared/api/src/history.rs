@@ -13,6 +13,8 @@ pub const HOLDS_PATH: &str = "/v1/holds";
 pub const RELEASE_HOLD_PATH: &str = "/v1/holds/release";
 /// `GET` the [`RetentionPolicy`], or `POST` [`ChangeRetention`].
 pub const RETENTION_PATH: &str = "/v1/retention";
+/// `POST` [`ReleaseWithheld`], for the [`RetentionPolicy`].
+pub const RELEASE_WITHHELD_PATH: &str = "/v1/retention/release";
 /// `POST` [`StartJob`], or `GET` with [`JobId`]. Both return a [`JobStatus`].
 pub const JOBS_PATH: &str = "/v1/storage/jobs";
 
@@ -171,6 +173,14 @@ pub struct DamageInfo {
     pub repaired: bool,
 }
 
+/// Serves the payloads that a robot has uploaded so far for sequences that had already expired.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReleaseWithheld {
+    /// The robot's name.
+    pub robot: String,
+}
+
 /// What one node has done of a job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct NodeJobStatus {
@@ -202,6 +212,10 @@ pub struct NodeJobStatus {
     pub expired_payload_bytes: u64,
     /// Entries that are old enough for a rule, and that a hold keeps.
     pub held_entries: u64,
+    /// The robots with payloads that arrived after their sequences had expired, and that are neither proven copies nor
+    /// proven forks. Those payloads are stored and not served.
+    #[serde(default)]
+    pub withheld_robots: Vec<String>,
 }
 
 /// A job on all nodes.

@@ -16,7 +16,7 @@ pub struct SalvageRequest {
     pub robot: String,
     /// Encoded segments. One without a seal is saved as an unsealed tail.
     pub segments_base64: Vec<String>,
-    /// Also saves segments that appear to be copies of entries that retention has deleted. By default they are refused.
+    /// Also saves and serves segments that appear to be copies of entries that retention has deleted. By default they are refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_expired: bool,
 }

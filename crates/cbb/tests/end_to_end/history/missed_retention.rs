@@ -65,26 +65,100 @@ async fn restart_does_not_repeat_a_pass_whose_rule_was_extended_and_shortened_ag
     assert_restart_keeps_incident(&[&extend, "hold release claim", &shorten]).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "the expired payload is served")]
-async fn known_issue_node_serves_expired_payloads_until_it_repeats_the_pass() {
-    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
-    let incident = Incident::record(&cluster, &[json!({"type": "lidar", "payload": 1})]).await;
-    advance_clocks(&cluster, 2).await;
-    cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
-    // A file in place of the directory makes every pass of this node fail.
-    let directory = cluster.nodes.get_node_data_directory(0).join("cold");
-    std::fs::remove_dir_all(&directory).unwrap();
-    std::fs::write(directory, "").unwrap();
-    assert_eq!(cluster.run("retention apply").await.status, 1);
-    assert!(cluster.run("retention list --format json").await.parse_json()["expiries"].get(0).is_some());
+/// Makes every rewrite of the node at `index` fail, by a file in place of the directory of its objects.
+fn break_compaction(cluster: &TestCluster, index: usize) {
+    let directory = cluster.nodes.get_node_data_directory(index).join("cold");
+    std::fs::create_dir_all(&directory).unwrap();
+    std::fs::write(directory.join("objects"), "").unwrap();
+}
+
+/// Adds the segment `bytes` to the store in `data_directory`, whose node is down and has earlier entries of the chain.
+async fn insert_segment(data_directory: &Path, bytes: bytes::Bytes) {
+    use cbb_format::{DecodedSegment, Segment, StoredRecord, Summary};
+    use cbb_storage::{Priority, Store, StoreConfig};
+    let store =
+        Store::open(cbb_platform::Platform::system(), StoreConfig::new(data_directory.join("store"))).await.unwrap();
+    let (segment, mut decoded) = (Segment::parse(bytes).unwrap(), DecodedSegment::default());
+    decoded.decode(&segment).unwrap();
+    let stream = store.list_all_streams().into_iter().find(|it| it.key.chain == segment.chain).unwrap().key;
+    let summary = Summary::extract(stream, &segment, &decoded, Timestamp::now().as_nanosecond() as i64, |_| true);
+    store.insert(vec![StoredRecord::new(summary, &segment, &decoded, None)], Priority::Live).await.unwrap();
+    store.close().await;
+}
+
+/// Makes the commands ask only node 0, which prefers its own copy.
+fn select_first_node(cluster: &TestCluster) {
     let path = cluster.get_path("cluster/client.toml");
     let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
     config["endpoints"].as_array_mut().unwrap().truncate(1);
     std::fs::write(&path, config.to_string()).unwrap();
-    let answer = run_query(&cluster, &incident.selection).await;
-    let has_payload =
-        list_events(&answer).iter().any(|event| event["redacted"] != true && decode_payload(event) == b"1");
-    assert!(!has_payload, "the expired payload is served");
-    assert_eq!(list_reasons(&answer), ["cart expired"]);
+}
+
+#[tokio::test]
+async fn no_route_serves_an_expired_payload_that_no_replica_has_rewritten() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    // A large answer is streamed in parts.
+    let mut events = vec![json!({"type": "lidar", "payload": {"scan": "secret"}}); 30_000];
+    events.push(json!({"type": "brake", "payload": "kept"}));
+    let incident = Incident::record(&cluster, &events).await;
+    let (selection, first_event) = (&incident.selection, list_events(&json!({"events": incident.events}))[0].clone());
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
+    (0..3).for_each(|index| break_compaction(&cluster, index));
+    assert_eq!(cluster.run("retention apply").await.status, 1);
+
+    export_and_verify(&cluster, selection).await;
+    for source in [selection, "--bundle incident.cbb --trust-root root.json"] {
+        let answer = run_query(&cluster, source).await;
+        let served = list_events(&answer).into_iter().filter(|event| event["redacted"] != true);
+        assert_eq!(Vec::from_iter(served.take(2).map(decode_payload)), [b"kept"], "{source}");
+        assert_eq!((list_events(&answer).len(), list_reasons(&answer)), (events.len(), vec!["cart expired".into()]));
+    }
+    for options in ["--text secret --count", "--field scan=secret --count", "--text secret"] {
+        let output = cluster.run(&format!("search {selection} {options} --format json")).await;
+        let response: Value = serde_json::from_str(&output.stdout).unwrap();
+        assert_eq!(response["total_count"].as_u64(), options.ends_with("--count").then_some(0), "{options}");
+        assert!(response["events"].as_array().is_none_or(Vec::is_empty), "{options}: {response}");
+        assert_eq!(response["possibly_incomplete"][0]["reason"], "expired", "{options}");
+    }
+    let explanation =
+        cluster.run(&format!("explain cart:{} --format json", first_event["sequence"])).await.parse_json();
+    assert_eq!(list_events(&explanation).last().unwrap()["redacted"], true);
+}
+
+#[tokio::test]
+async fn export_verifies_if_one_replica_keeps_the_start_of_a_leaf_that_the_others_have_deleted() {
+    use crate::ingest::raw_robot::{RawRobot, upload_ranges};
+    let cluster = TestCluster::start_with(3, NO_ARCHIVE).await;
+    let _witness = crate::transparency::start_witness(&cluster, "insurer").await;
+    let (start, mut robot) = (Timestamp::now(), RawRobot::enroll(&cluster, "cart").await);
+    robot.record_events(20, "a");
+    upload_ranges(&robot, &[(2, 2)]).await;
+    let selection = &format!("--site plant --from {start} --to {}", Timestamp::now());
+    export_until(&cluster, selection, "incident.cbb", "witnessed_before").await;
+
+    // Only node 0 has a short segment, which was never acknowledged. The robot then sends a longer one to the others.
+    cluster.nodes.kill_node(0).await.unwrap();
+    insert_segment(cluster.nodes.get_node_data_directory(0), robot.build_segment(3, 10)).await;
+    let mut connection = robot.connect(1).await;
+    for (first, last) in [(3, 20), (21, 22)] {
+        connection.upload(robot.build_segment(first, last)).await.unwrap();
+        export_until(&cluster, selection, "incident.cbb", "witnessed_before").await;
+    }
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    wait_until("the long segment is deleted", async || {
+        cluster.run("retention apply").await;
+        (list_events(&run_query(&cluster, selection).await).len() == 1).then_some(())
+    })
+    .await;
+
+    break_compaction(&cluster, 0);
+    cluster.nodes.start_node(0).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    select_first_node(&cluster);
+    let has_both_segments = async || (list_events(&run_query(&cluster, selection).await).len() == 9).then_some(());
+    wait_until("node 0 lists the headers of its short segment", has_both_segments).await;
+    assert_eq!(export_and_verify(&cluster, selection).await["authentic"], true);
+    let answer = run_query(&cluster, "--bundle incident.cbb --trust-root root.json").await;
+    assert!(list_reasons(&answer).contains(&"cart expired".into()), "{answer}");
 }

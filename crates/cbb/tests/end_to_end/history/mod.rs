@@ -10,6 +10,7 @@ mod formats;
 mod holds;
 mod identity;
 mod losses;
+mod lost_tails;
 mod missed_retention;
 mod orphans;
 mod restore;

@@ -95,15 +95,44 @@ async fn next_pass_deletes_the_expired_backlog_of_an_old_image() {
         }
 
         record_with(&cluster, "image", "", &[json!({"type": "impact", "payload": 2})]).await;
+        assert_eq!(count_payloads(&cluster, start, "lidar").await, 0);
+        assert_eq!(count_payloads(&cluster, start, "impact").await, 1);
         let is_deleted = async || {
             cluster.run("retention apply").await.assert_success();
-            (count_payloads(&cluster, start, "lidar").await == 0).then_some(())
+            let stored_bytes = sum_file_bytes(&cluster, "/objects/") + sum_file_bytes(&cluster, ".data");
+            (stored_bytes < EVENT_COUNT * PAYLOAD_BYTES).then_some(())
         };
         // The replica that runs the pass may be the third to get the copy.
         wait_until("the copy is deleted", is_deleted).await;
         assert_eq!(count_payloads(&cluster, start, "impact").await, 1);
         cluster.run("scrub").await.assert_success();
     }
+}
+
+#[tokio::test]
+async fn administrator_releases_a_withheld_fork() {
+    let cluster = TestCluster::start_with(3, NO_ARCHIVE).await;
+    let (mut robot, start) = (crate::ingest::raw_robot::RawRobot::enroll(&cluster, "cart").await, Timestamp::now());
+    let mut fork = robot.clone();
+    for (robot, event_type, count) in [(&mut fork, "impact", 2), (&mut robot, "lidar", 8)] {
+        (0..count).for_each(|_| robot.record(event_type, b"1", |_| {}));
+    }
+    crate::ingest::raw_robot::upload_ranges(&robot, &[(2, 2), (3, 10)]).await;
+    cluster.run("retention set --other-types --max-age 1d").await.assert_success();
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention apply").await.assert_success();
+
+    // The fork has no later clock, and ends before the log's leaf.
+    fork.connect(0).await.upload(fork.build_segment(3, 4)).await.unwrap();
+    assert_eq!(count_payloads(&cluster, start, "impact").await, 0);
+    let output = cluster.run("retention apply").await.assert_success();
+    assert!(output.stderr.contains("cbb retention release --robot cart"), "{}", output.stderr);
+    cluster.run("retention release --robot tug").await.assert_error(2, "tug");
+    cluster.run("retention release --robot cart").await.assert_success();
+    assert_eq!(count_payloads(&cluster, start, "impact").await, 2);
+    assert_eq!(count_payloads(&cluster, start, "lidar").await, 0);
+    assert_eq!(cluster.run("retention apply").await.assert_success().stderr, "");
+    assert!(cluster.run("audit").await.stdout.contains("retention.release"));
 }
 
 #[tokio::test]
@@ -208,8 +237,7 @@ async fn revoked_robot_is_salvaged_while_the_archive_is_down() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the copy is kept")]
-async fn known_issue_next_pass_keeps_a_revoked_copy_that_ends_with_the_kept_last_entry() {
+async fn revoked_copy_that_ends_with_the_kept_last_entry_is_not_served() {
     let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
     record_with(&cluster, "cart", "", &[]).await;
     record_with(&cluster, "cart", "--offline", &[json!({"type": "lidar", "payload": 1})]).await;
@@ -227,8 +255,7 @@ async fn known_issue_next_pass_keeps_a_revoked_copy_that_ends_with_the_kept_last
 }
 
 #[tokio::test]
-#[should_panic(expected = "an earlier event is marked")]
-async fn known_issue_resend_of_deleted_events_is_marked_after_a_revocation() {
+async fn resend_of_deleted_events_is_not_marked_after_a_revocation() {
     let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
     record_with(&cluster, "cart", "", &[]).await;
     record_with(&cluster, "cart", "--offline", &[json!({"type": "lidar", "payload": 1})]).await;
@@ -244,8 +271,7 @@ async fn known_issue_resend_of_deleted_events_is_marked_after_a_revocation() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the copy keeps its payload")]
-async fn known_issue_rule_for_one_type_keeps_the_payload_of_a_revoked_copy() {
+async fn rule_for_one_type_deletes_the_payload_of_a_revoked_copy() {
     let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
     record_with(&cluster, "cart", "", &[]).await;
     record_with(&cluster, "cart", "--offline", &create_events("lidar")).await;

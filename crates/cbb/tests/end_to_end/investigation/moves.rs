@@ -288,21 +288,34 @@ async fn retained_entry_of_the_next_site_is_no_context() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the bundle has a zone of the other site")]
-async fn known_issue_scoped_bundle_has_the_last_zone_of_the_previous_site() {
+async fn scoped_bundle_lacks_the_last_zone_of_the_previous_site() {
     let cluster = start_two_sites("yard").await;
     record_event(&cluster, "cart", json!({"type": "park", "zone": "yard-cell"})).await;
     move_cart(&cluster, "plant").await;
+    let list_zones = async |selection: &str| {
+        let types = export_scoped_types(&cluster, selection).await;
+        assert!(!types.contains("park"), "{types:?}");
+        list_bundle_entries(&cluster, |event| event.zone().unwrap_or_default().to_owned())
+    };
+    let silent_window = format!("--site plant --from {} --to {}", Timestamp::now(), Timestamp::now());
+    for area in ["", "--near 0,0,2"] {
+        assert!(!list_zones(&format!("{silent_window} {area}")).await.contains("yard-cell"), "area={area:?}");
+        assert_eq!(list_reasons(&run_query(&cluster, OFFLINE).await), ["cart not_sealed"]);
+    }
+
+    // The robot signs its last zone into each entry until it names another.
+    record_event(&cluster, "cart", json!({"type": "arrive", "zone": "dock-7"})).await;
+    separate_intervals().await;
+    record_with(&cluster, "cart", "", &[]).await;
     let start = Timestamp::now();
     record_event(&cluster, "cart", json!({"type": "collision"})).await;
-    export_scoped_types(&cluster, &close_window(&cluster, start, &["cart"]).await).await;
-    let zones = list_bundle_entries(&cluster, |event| event.zone().unwrap_or_default().to_owned());
-    assert!(!zones.contains("yard-cell"), "the bundle has a zone of the other site");
+    let zones = list_zones(&close_window(&cluster, start, &["cart"]).await).await;
+    assert!(zones.contains("dock-7") && !zones.contains("yard-cell"), "{zones:?}");
+    assert_eq!(run_query(&cluster, OFFLINE).await["covered"], json!(["cart"]));
 }
 
 #[tokio::test]
-#[should_panic(expected = "the bundle has a header of the other site")]
-async fn known_issue_scoped_bundle_has_all_headers_of_a_segment_that_spans_a_departure() {
+async fn scoped_bundle_omits_a_segment_that_spans_a_departure_and_names_its_span() {
     use crate::ingest::raw_robot::{RawRobot, upload_ranges};
     let cluster = start_two_sites("yard").await;
     let (mut robot, start) = (RawRobot::enroll(&cluster, "tug").await, Timestamp::now());
@@ -311,6 +324,10 @@ async fn known_issue_scoped_bundle_has_all_headers_of_a_segment_that_spans_a_dep
     let anchor = cbb_format::system::SystemEvent::Anchor(anchor);
     let anchored_at = std::time::Instant::now();
     robot.record(anchor.get_type(), &anchor.encode(), |header| (header.boot, header.monotonic_time) = (2, 0));
+    robot.record("park", b"", |_| {});
+    upload_ranges(&robot, &[(2, 2), (3, 4)]).await;
+    let selection = crate::robot_session::select_since(start);
+    wait_until_logged(&cluster, &selection).await;
     robot.record("leave", b"", |_| {});
     cluster.run("robot move tug --site yard").await.assert_success();
     separate_intervals().await;
@@ -318,8 +335,14 @@ async fn known_issue_scoped_bundle_has_all_headers_of_a_segment_that_spans_a_dep
         robot.record(event_type, b"", |header| header.monotonic_time = anchored_at.elapsed().as_nanos() as u64);
     }
     // An earlier release merges backlog of any duration into one segment with one seal.
-    upload_ranges(&robot, &[(2, 2), (3, 6)]).await;
-    let types = export_scoped_types(&cluster, &crate::robot_session::select_since(start)).await;
-    assert!(types.contains("leave"), "{types:?}");
-    assert!(!types.contains("yard_collision"), "the bundle has a header of the other site");
+    upload_ranges(&robot, &[(5, 7)]).await;
+    let _witness = crate::transparency::start_witness(&cluster, "insurer").await;
+    let selection = format!("--site plant --from {start} --to {}", Timestamp::now());
+    crate::transparency::export_until(&cluster, &selection, "incident.cbb", "witnessed_before").await;
+    std::fs::copy(cluster.get_path("root.json"), cluster.get_path("cluster/trust-root.json")).unwrap();
+    let types = export_scoped_types(&cluster, &selection).await;
+    assert!(types.contains("park") && !types.contains("arrive") && !types.contains("yard_collision"), "{types:?}");
+    assert!(list_reasons(&run_query(&cluster, OFFLINE).await).contains(&"tug other_site".into()));
+    let scoped_answer = run_query(&cluster, &format!("{selection} --config plant.toml")).await;
+    assert_eq!(list_types(&scoped_answer["events"]), ["park", "leave"]);
 }

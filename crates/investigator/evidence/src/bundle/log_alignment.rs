@@ -230,7 +230,7 @@ fn find_leaf_end(leaves: &[RangeLeaf], chain: ChainId, class: StreamClass, seque
     iter_covering_leaves(leaves, chain, class, sequence).map(|leaf| leaf.last_sequence).min()
 }
 
-fn iter_covering_leaves(
+pub(super) fn iter_covering_leaves(
     leaves: &[RangeLeaf],
     chain: ChainId,
     class: StreamClass,

@@ -202,7 +202,7 @@ impl DecodedRobot {
     }
 
     /// States each last overflow or recovery before `window` that only `original` has. Earlier retained entries stay unconfirmed.
-    fn state_removed_losses(&mut self, original: &Self, window: Window) {
+    pub(super) fn state_removed_losses(&mut self, original: &Self, window: Window) {
         for branch in &original.branches {
             let entries = &branch.entries[..branch.count_entries_before(window)];
             let find_removed = |predicate: fn(EntryKind) -> bool| {

@@ -2,6 +2,7 @@
 
 mod bad_sectors;
 mod codec;
+mod expiry_set;
 mod forks;
 mod lagging_import;
 mod losses;

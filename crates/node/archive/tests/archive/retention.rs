@@ -17,7 +17,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use crate::passes::{archive_records, open_memory_node};
 use crate::single_node::{SingleShard, open_node, open_node_in};
 
-const DAY_NS: i64 = 86_400 * NANOSECONDS_PER_SECOND;
+pub const DAY_NS: i64 = 86_400 * NANOSECONDS_PER_SECOND;
 
 pub fn create_plan(cutoff: Timestamp) -> RetentionPlan {
     RetentionPlan { default_cutoff: Some(cutoff), ..RetentionPlan::default() }
@@ -208,7 +208,7 @@ async fn unexpired_neighbours_keep_no_seed_of_an_expired_payload() {
     assert_eq!(seeded, Vec::from_iter((0..256).chain(768..1024)));
 }
 
-async fn open_memory_node_in(cluster: SingleShard) -> (Store, Archive) {
+pub async fn open_memory_node_in(cluster: SingleShard) -> (Store, Archive) {
     let platform = create_memory_platform(&MemoryFileSystem::default(), 1);
     let backend = Backend::new_shared(Arc::new(InMemory::new()), "");
     open_node_in(cluster, platform, StoreConfig::new("/store"), backend, ArchiveOptions::default()).await
@@ -272,14 +272,6 @@ async fn hold_keeps_a_later_loss_declaration() {
     archive.apply_retention(plan, false, |_| ()).await.unwrap();
     let runs = list_runs(&store, &chain, |record| !record.is_tombstone()).await;
     assert!(runs.contains(&(900, 909)), "{runs:?}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "expired payloads are served again")]
-async fn known_issue_old_copy_of_a_spool_revives_expired_payloads_until_the_next_pass() {
-    let (store, _archive, _, chain) = open_expired_node().await;
-    insert_record(&store, set_receipt(chain.build_record(40, 59), chain.time + 3 * DAY_NS)).await;
-    assert!(list_runs(&store, &chain, has_payloads).await.is_empty(), "expired payloads are served again");
 }
 
 #[tokio::test(start_paused = true)]

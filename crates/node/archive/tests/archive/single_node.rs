@@ -7,6 +7,7 @@ use cbb_archive::{
     Archive, ArchiveError, ArchiveOptions, Backend, Cluster, ExpiryBatch, LogLeaf, RetentionPlan, ShardView,
     StreamSequences,
 };
+use cbb_expiry::{ExpiryChange, ExpirySet};
 use cbb_format::{Hash, RobotId, SequenceRange, ShardId, StreamKey, TimeInterval, Timestamp};
 use cbb_platform::Platform;
 use cbb_storage::testing::DIGEST_SECRET;
@@ -43,6 +44,7 @@ pub struct SingleShard {
     pub has_split: Arc<OnceLock<()>>,
     /// The result of [`Cluster::list_restored_shards`].
     pub restored_shards: Option<Vec<ShardId>>,
+    pub expiry_set: Arc<parking_lot::Mutex<ExpirySet>>,
     /// No finding of damage becomes durable while this is locked.
     pub finding_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -87,6 +89,19 @@ impl Cluster for SingleShard {
 
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String> {
         Ok(None)
+    }
+
+    async fn plan_rewrite(&self) -> Result<Option<RetentionPlan>, String> {
+        Ok(None)
+    }
+
+    fn get_expiry_set(&self) -> ExpirySet {
+        self.expiry_set.lock().clone()
+    }
+
+    async fn extend_expiry_set(&self, _: &RetentionPlan, changes: Vec<ExpiryChange>) -> Result<(), String> {
+        changes.into_iter().for_each(|change| _ = self.expiry_set.lock().apply_change(change));
+        Ok(())
     }
 
     async fn list_leaves(&self, _: StreamKey, sequences: SequenceRange, _: Timestamp) -> Result<Vec<LogLeaf>, String> {

@@ -41,7 +41,9 @@ fn list_held_entries(answer: &Answer) -> BTreeMap<ChainId, SequenceSet> {
         if event.interval().overlaps(header.selection.window()) {
             // Its neighbours prove coverage.
             add_entries(chain, sequence.saturating_sub(1), sequence + 1);
-            for citation in event.citations().filter(|citation| citation.target.is_some()) {
+            // The entry at the sequence of a lost or contradicted target proves that status.
+            let is_contradicted = |status| matches!(status, CitationStatus::LostTail | CitationStatus::Mismatch);
+            for citation in event.citations().filter(|it| it.target.is_some() || is_contradicted(it.status)) {
                 add_entries(citation.token.chain, citation.token.sequence, citation.token.sequence);
             }
         } else if event.is_listed() {

@@ -144,10 +144,13 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
         JobKind::PreviewExpiry { change } => (change, true),
     };
     let change = change.map(|change| RetentionChange { types: change.types, max_age_seconds: change.max_age_seconds });
-    match plan_retention(node, RuleChoice::Latest(change)).await.map_err(ArchiveError::Retention)? {
-        Some(plan) => archive.apply_retention(plan, is_dry_run, report_progress).await.map(drop),
-        None => Ok(()),
+    if let Some(plan) = plan_retention(node, RuleChoice::Latest(change)).await.map_err(ArchiveError::Retention)? {
+        archive.apply_retention(plan, is_dry_run, report_progress).await?;
+        let state = node.control.get_state();
+        let robots = archive.list_withheld_robots().into_iter().filter_map(|id| state.robots.get(id));
+        status.lock().withheld_robots = robots.map(|robot| robot.name.clone()).collect();
     }
+    Ok(())
 }
 
 fn is_repaired(node: &Node, report: &DamageReport) -> bool {

@@ -1,32 +1,33 @@
 //! Connects the cold tier to the control plane: shards, retention, holds and operators' jobs.
 
 mod adoption;
-mod expired_copies;
 mod hold_check;
 mod holds;
 mod indexed_objects;
 pub mod jobs;
 mod losses;
-mod missed_expiry;
 mod replica_calls;
+mod salvaged_copies;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 
 use cbb_archive::{
     Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, LogLeaf, RetentionPlan, ShardView, StreamSequences,
 };
 use cbb_consensus::Control;
-use cbb_control_state::{Command, ControlState, Expiry, RetentionChange, RetentionCommand};
+use cbb_control_state::{Command, ControlState, Expiry, RetentionChange, RetentionCommand, create_expiry_commands};
+use cbb_expiry::{ExpiryChange, ExpirySet};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
-    Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, ShardId, StreamKey, TimeInterval, Timestamp,
+    ChainId, Citation, Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, ShardId, StreamKey,
+    TimeInterval, Timestamp,
 };
 use cbb_platform::{Clock, Platform};
 use cbb_storage::{DamageReport, Store};
-pub use expired_copies::{ExpiryMatch, match_expired_entries};
 pub use hold_check::list_expired_robots;
 pub use holds::convert_hold;
+pub use salvaged_copies::{CopyStatus, find_salvaged_copies};
 
 use crate::Node;
 use crate::config::NodeConfig;
@@ -75,11 +76,8 @@ pub(crate) fn connect_node(node: &Arc<Node>) {
     let _ = node.history.cluster.node.set(Arc::downgrade(node));
     jobs::register_handler(node);
     hold_check::register_handler(node);
-    expired_copies::register_handler(node);
+    salvaged_copies::register_handler(node);
     adoption::register_handler(node);
-    if !node.history.archive.is_shared() {
-        node.tasks.spawn(missed_expiry::follow_expiries(Arc::downgrade(node)));
-    }
     indexed_objects::register_handler(node);
 }
 
@@ -98,6 +96,11 @@ impl NodeCluster {
             discriminator: (report.kind as u64) << 32 | u64::from(compute_checksum(report.path.as_bytes())),
             ..Finding::new(FindingKind::StorageDamage, self.control.get_node_id(), self.clock.get_wall_time(), detail)
         }
+    }
+
+    /// Fails if this cluster's state can lack a hold.
+    async fn check_deletion(&self) -> Result<(), String> {
+        self.control.get_state().check_deletion().map_err(|error| error.to_string())
     }
 
     fn get_node(&self) -> Result<Arc<Node>, String> {
@@ -194,6 +197,34 @@ impl Cluster for NodeCluster {
         Ok(plan.filter(|_| !is_retention_paused(&node)))
     }
 
+    async fn plan_rewrite(&self) -> Result<Option<RetentionPlan>, String> {
+        let (state, Ok(node)) = (self.control.get_state(), self.get_node()) else { return Ok(None) };
+        let has_expiry = !state.expiry_set.is_empty() || !state.retention.expiries.is_empty();
+        // A running job may be this node's part of the command that has extended the set.
+        let is_idle = node.is_ready() && node.get_confirmed_time().is_some() && node.history.jobs.count_running() == 0;
+        if !has_expiry || !is_idle || is_retention_paused(&node) {
+            return Ok(None);
+        }
+        self.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
+        plan_holds(&node, &self.control.get_state()).await.map(Some)
+    }
+
+    fn get_expiry_set(&self) -> ExpirySet {
+        self.control.get_state().expiry_set.clone()
+    }
+
+    fn has_other_owner(&self, stream: &StreamKey) -> bool {
+        self.control.get_state().robots.get_by_chain(&stream.chain).is_some_and(|owner| owner.id != stream.robot)
+    }
+
+    async fn extend_expiry_set(&self, plan: &RetentionPlan, changes: Vec<ExpiryChange>) -> Result<(), String> {
+        self.check_deletion().await?;
+        for command in create_expiry_commands(Some(plan.policy_version), &changes) {
+            self.control.propose(command).await.map_err(|error| error.to_string())?;
+        }
+        Ok(())
+    }
+
     async fn list_leaves(
         &self,
         stream: StreamKey,
@@ -211,12 +242,7 @@ impl Cluster for NodeCluster {
 
     async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String> {
         let node = self.get_node()?;
-        if self.control.get_state().is_being_restored() {
-            return Err(
-                "the restore is not complete, and a disk can still return holds; start every node or declare it lost"
-                    .into(),
-            );
-        }
+        self.check_deletion().await?;
         let expiry = Expiry {
             shard: batch.shard,
             node: node.id,
@@ -226,12 +252,7 @@ impl Cluster for NodeCluster {
             deleted_entries: batch.counts.deleted_entries,
             catalog_digest: batch.catalog_digest,
         };
-        let mut command = Command::Retention(RetentionCommand::RecordExpiry(expiry));
-        let (state, cutoffs) = (self.control.get_state(), missed_expiry::get_cutoffs(&batch.plan));
-        let applied = &**state.retention_grace.get_applied_cutoffs();
-        if !node.history.archive.is_shared() && applied.combine(&cutoffs, i64::max) != *applied {
-            command = Command::Atomic(vec![command, Command::Retention(RetentionCommand::AdvanceCutoffs(cutoffs))]);
-        }
+        let command = Command::Retention(RetentionCommand::RecordExpiry(expiry));
         self.control.propose(command).await.map(drop).map_err(|error| error.to_string())
     }
 
@@ -281,8 +302,6 @@ pub(crate) enum RuleChoice {
     Scheduled,
     /// The latest, after an optional change.
     Latest(Option<RetentionChange>),
-    /// The latest, as far as a replica has applied them, with the holds of that pass.
-    Applied,
 }
 
 /// Returns the plan for the confirmed rules, unless there is no rule.
@@ -304,22 +323,33 @@ pub(crate) async fn plan_retention(node: &Node, choice: RuleChoice) -> Result<Op
             return Ok(None);
         }
     }
-    let (mut cutoffs, mut pass_time) = (rules.compute_cutoffs(now), Timestamp::MAX);
-    if matches!(choice, RuleChoice::Applied) {
-        (cutoffs, pass_time) = missed_expiry::find_applied_pass(&state, now);
+    let (cutoffs, plan) = (rules.compute_cutoffs(now), plan_holds(node, &state).await?);
+    Ok(Some(RetentionPlan { type_cutoffs: cutoffs.type_cutoffs, default_cutoff: cutoffs.default_cutoff, ..plan }))
+}
+
+/// Returns the sequences at which a later boot has replaced a cited entry. Their headers prove the status `lost_tail`.
+fn list_lost_tail_targets(state: &ControlState) -> BTreeMap<ChainId, SequenceSet> {
+    let mut targets = BTreeMap::<ChainId, SequenceSet>::new();
+    let findings = state.findings.iter().map(|record| &record.finding).filter(|it| it.kind == FindingKind::LostTail);
+    for Citation { token, .. } in findings.filter_map(|finding| Citation::from_bytes(&finding.evidence).ok()) {
+        targets.entry(token.chain).or_default().insert(SequenceRange::new(token.sequence, token.sequence));
     }
+    targets
+}
+
+/// Returns a plan without a rule, with what retention must keep according to the confirmed `state`.
+async fn plan_holds(node: &Node, state: &Arc<ControlState>) -> Result<RetentionPlan, String> {
     let mut plan = RetentionPlan {
         policy_version: state.retention.get_policy_version(&state.holds),
-        type_cutoffs: cutoffs.type_cutoffs,
-        default_cutoff: cutoffs.default_cutoff,
+        kept_headers: list_lost_tail_targets(state),
         // Their chains hold the transparency log, which later proofs need.
         exempt_robots: state.robots.iter().filter(|robot| robot.is_recorder).map(|robot| robot.id).collect(),
-        losses: losses::list_chain_losses(&state),
+        losses: losses::list_chain_losses(state),
         ..RetentionPlan::default()
     };
-    for hold in state.holds.iter().filter(|hold| hold.released_at.is_none_or(|time| time > pass_time)) {
-        (holds::protect_hold(node, &state, &hold.selection, &mut plan).await)
+    for hold in state.holds.iter().filter(|hold| hold.released_at.is_none()) {
+        (holds::protect_hold(node, state, &hold.selection, &mut plan).await)
             .map_err(|cause| format!("cannot determine what hold {:?} needs: {cause}", hold.name))?;
     }
-    Ok(Some(plan))
+    Ok(plan)
 }

@@ -12,7 +12,7 @@ use crate::Node;
 
 /// Whether retention may have deleted anything. A restored state can lack earlier expiries.
 pub(super) fn may_have_expired_entries(state: &ControlState) -> bool {
-    !state.retention.expiries.is_empty() || !state.restorations.is_empty()
+    !state.expiry_set.is_empty() || !state.retention.expiries.is_empty() || !state.restorations.is_empty()
 }
 
 /// Returns the replies of the current and previous replicas of `shards`. It fails unless a majority of each answers.

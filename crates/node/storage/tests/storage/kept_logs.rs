@@ -111,3 +111,30 @@ async fn commits_do_not_wait_for_a_flush_that_outlasts_the_age_of_a_log() {
     }
     assert!(start.elapsed() > 4 * max_log_age);
 }
+
+#[tokio::test(start_paused = true)]
+async fn recycled_logs_keep_no_record_of_a_removed_robot() {
+    let (disk, config) =
+        (MemoryFileSystem::default(), StoreConfig { memtable_bytes: 1 << 20, ..create_small_config() });
+    let (max_log_age, store) = (config.max_log_age, open_store_with(&disk, config).await);
+    let [removed, remaining] = [1, 2].map(|robot| TestChain::generate(robot, 1000));
+    let records = removed.build_records(10);
+    store.insert(records.clone(), Priority::Live).await.unwrap();
+    store.remove_robot(removed.stream.robot).await.unwrap();
+    store.collect_garbage().await.unwrap();
+    let count_stored_records = || {
+        let paths = ["log", "data"].into_iter().flat_map(|extension| list_files(&disk, extension));
+        let bytes = Vec::from_iter(paths.flat_map(|(path, _)| disk.read_file(&path).unwrap()));
+        records.iter().filter(|record| bytes.windows(record.segment.len()).any(|it| it == record.segment)).count()
+    };
+    assert!(count_stored_records() > 0);
+    // Each of these short logs overwrites only the start of the long one.
+    for record in &remaining.build_records(10)[..2] {
+        insert_one(&store, record.clone(), Priority::Live).await;
+        store.flush().await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(count_stored_records(), 0);
+    tokio::time::sleep(max_log_age).await;
+    assert!(list_files(&disk, "log").is_empty(), "an idle store keeps a spare log");
+}

@@ -1,0 +1,126 @@
+//! Removes entries from a robot's evidence for a bundle, so that each remaining run still ends where the log proves it.
+
+use cbb_format::{FormatError, SequenceRange, SequenceSet, StreamClass};
+use cbb_merkle::RangeLeaf;
+
+use super::log_alignment::iter_covering_leaves;
+use super::log_junction::is_other_seal_logged;
+use super::rebatch::{collect_sequences, slice_segment};
+use crate::chain::Branch;
+use crate::segment::LoadedSegment;
+use crate::{DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, EvidenceSegment, LogRange, Reason};
+
+/// For each branch of a robot and each index in that branch, whether the entry is omitted.
+pub(super) type OmissionFlags = Vec<Vec<bool>>;
+
+impl DecodedRobot {
+    /// Removes the entries of `ranges`, which have expired, unless a range has a retained entry. Returns the other ranges.
+    pub fn omit_expired_entries(
+        &mut self,
+        header: &EvidenceHeader,
+        leaves: &[RangeLeaf],
+        ranges: Vec<LogRange>,
+    ) -> Result<Vec<LogRange>, EvidenceError> {
+        let contains = |range: &LogRange, branch: &Branch, index: usize| {
+            (range.chain, range.class) == (branch.chain, branch.class)
+                && range.sequences.contains(branch.entries[index].sequence)
+        };
+        let has_retained = |range: &LogRange| {
+            self.branches.iter().any(|branch| {
+                let mut indexes = (0..branch.entries.len()).filter(|&index| contains(range, branch, index));
+                indexes.any(|index| self.get_entry(branch.locations[index]).header().flags.retained)
+            })
+        };
+        let (kept, expired): (Vec<_>, Vec<_>) = ranges.into_iter().partition(has_retained);
+        if !expired.is_empty() {
+            let flags =
+                self.flag_omissions(leaves, |branch, index| expired.iter().any(|it| contains(it, branch, index)));
+            let defects = self.list_omission_defects(&flags, Reason::Expired);
+            *self = self.omit_entries(header, &flags, defects)?;
+        }
+        Ok(kept)
+    }
+
+    /// Flags each entry that satisfies `must_omit`, and its predecessors back to one with which a run can end.
+    pub(super) fn flag_omissions(
+        &self,
+        leaves: &[RangeLeaf],
+        must_omit: impl Fn(&Branch, usize) -> bool,
+    ) -> OmissionFlags {
+        let flag_branch = |branch: &Branch| {
+            let mut flags = vec![false; branch.entries.len()];
+            for index in (0..flags.len()).rev() {
+                let is_cut = branch.entries.get(index + 1).is_some_and(|next| next.is_linked && flags[index + 1]);
+                flags[index] = must_omit(branch, index) || (is_cut && !self.can_end_run(branch, index, leaves));
+            }
+            flags
+        };
+        self.branches.iter().map(flag_branch).collect()
+    }
+
+    /// Whether the entry at `index` has a seal, and ends one of `leaves` unless it is in none of them.
+    fn can_end_run(&self, branch: &Branch, index: usize, leaves: &[RangeLeaf]) -> bool {
+        let (sequence, loaded) =
+            (branch.entries[index].sequence, &self.segments[branch.locations[index].segment as usize]);
+        let seal = loaded.segment.seals.iter().find(|seal| seal.body.sequence == sequence);
+        let mut covering = iter_covering_leaves(leaves, branch.chain, branch.class, sequence).peekable();
+        (branch.class == StreamClass::Unsealed
+            || seal.is_some_and(|it| !is_other_seal_logged(leaves, branch.class, &[it])))
+            && (covering.peek().is_none() || covering.any(|leaf| leaf.last_sequence == sequence))
+    }
+
+    /// Returns a defect with `reason` for each range of flagged entries.
+    pub(super) fn list_omission_defects(&self, flags: &OmissionFlags, reason: Reason) -> Vec<DefectRecord> {
+        let mut defects = Vec::new();
+        for (branch, flags) in self.branches.iter().zip(flags) {
+            let omitted = branch.entries.iter().zip(flags).filter(|(_, is_omitted)| **is_omitted);
+            let omitted = SequenceSet::from_iter(omitted.map(|(it, _)| SequenceRange::new(it.sequence, it.sequence)));
+            defects.extend(omitted.get_ranges().iter().map(|range| DefectRecord {
+                chain: branch.chain,
+                reason,
+                first_sequence: range.first,
+                last_sequence: range.last,
+            }));
+        }
+        defects
+    }
+
+    /// Returns a copy without the flagged entries, and with `defects`.
+    pub(super) fn omit_entries(
+        &self,
+        header: &EvidenceHeader,
+        flags: &OmissionFlags,
+        defects: Vec<DefectRecord>,
+    ) -> Result<Self, EvidenceError> {
+        let mut segments = Vec::new();
+        for loaded in self.segments.iter() {
+            let is_kept =
+                |row| self.find_target(&loaded.decoded.get_token(row)).is_none_or(|it| !flags[it.branch][it.index]);
+            let kept =
+                collect_sequences(loaded.segment.sequences.first, (0..loaded.decoded.get_entry_count()).map(is_kept));
+            segments.extend(kept.get_ranges().iter().filter_map(|&range| extract_part(loaded, range).transpose()));
+        }
+        let segments = segments.into_iter().collect::<Result<_, _>>();
+        let segments =
+            segments.map_err(|cause| EvidenceError::InvalidSegment { robot: self.record.name.clone(), cause })?;
+        let mut reduced = self.clone();
+        (reduced.segments, reduced.untrimmed) = Default::default();
+        reduced.add_defects(defects);
+        reduced.add_segments(header, segments)?;
+        Ok(reduced)
+    }
+}
+
+/// Returns the entries of `loaded` among `sequences`, up to their last seal. An overlapping segment has any later ones.
+fn extract_part(loaded: &LoadedSegment, sequences: SequenceRange) -> Result<Option<EvidenceSegment>, FormatError> {
+    let mut part = loaded.to_evidence();
+    if sequences == loaded.segment.sequences {
+        return Ok(Some(part));
+    }
+    let sealed = loaded.segment.seals.iter().map(|seal| seal.body.sequence).rfind(|it| sequences.contains(*it));
+    let Some(last) = sealed.or((loaded.get_sealed_count() == 0).then_some(sequences.last)) else { return Ok(None) };
+    let (sequences, row) = (SequenceRange { last, ..sequences }, sequences.first - loaded.segment.sequences.first);
+    part.bytes = slice_segment(&loaded.segment, sequences, loaded.get_previous_hash(row as usize))?;
+    part.earlier_receipts.retain(|receipt| (sequences.first..last).contains(&receipt.sequence));
+    Ok(Some(part))
+}

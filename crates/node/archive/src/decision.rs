@@ -1,0 +1,292 @@
+//! Decides what has expired, and commits that to the expiry set before a pass rewrites anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cbb_expiry::{ChainExpiry, ClockBound, ExpiredRanges, ExpiryChange, ExpirySet, Release, TypeSelection};
+use cbb_format::{
+    ChainId, DecodedSegment, Hash, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
+    Timestamp,
+};
+use cbb_platform::WorkClass;
+use cbb_storage::{StoreError, StreamStatus};
+
+use crate::archive::Context;
+use crate::pass::Pass;
+use crate::receipts::get_receipt;
+use crate::{ArchiveError, RetentionPlan, ShardView};
+
+/// The metadata of hot records is read in pages of this size.
+const METADATA_PAGE_BYTES: usize = 1 << 20;
+
+/// The changes of one pass over one shard.
+struct Decision {
+    /// The committed set with `changes` applied.
+    set: ExpirySet,
+    changes: Vec<ExpiryChange>,
+    /// The entries that are old enough for a rule, and that a hold keeps.
+    held_entry_count: u64,
+}
+
+impl Decision {
+    fn add_change(&mut self, change: ExpiryChange) {
+        if self.set.apply_change(change.clone()) {
+            self.changes.push(change);
+        }
+    }
+}
+
+/// The entries of one chain that were received before one cutoff.
+struct DueEntries {
+    /// All of those entries.
+    ranges: ExpiredRanges,
+    /// The part of them that the expiry set lacks.
+    added: SequenceSet,
+}
+
+/// Collects the [`DueEntries`] of each cutoff, from the longest rule to the shortest.
+struct DueTable<'a> {
+    expiry: &'a ChainExpiry,
+    levels: Vec<DueEntries>,
+    /// The ranges that can have an event of an expired type.
+    matching: SequenceSet,
+}
+
+impl DueTable<'_> {
+    /// Adds the record or extent of `summary`, which ages from `receipt`.
+    fn add_summary(&mut self, summary: &Summary, receipt: Timestamp) {
+        let (sequences, clocks) = (summary.range.sequences, ClockBound::from_summary(summary));
+        for DueEntries { ranges, added } in self.levels.iter_mut().filter(|it| receipt < it.ranges.received_before) {
+            ranges.sequences.insert(sequences);
+            ranges.clocks = ranges.clocks.merge(clocks);
+            if !self.expiry.has_expired(&ranges.types, sequences, receipt) {
+                added.insert(sequences);
+            }
+            if ranges.types.may_match(summary) {
+                self.matching.insert(sequences);
+            }
+        }
+    }
+}
+
+/// Returns each cutoff of `plan` with the types that have expired before it, in ascending order.
+fn list_levels(plan: &RetentionPlan) -> Vec<(Timestamp, Arc<TypeSelection>)> {
+    let select_types = |time: Timestamp| TypeSelection {
+        named_types: plan.type_cutoffs.iter().map(|(name, cutoff)| (name.clone(), time <= *cutoff)).collect(),
+        other_types: plan.default_cutoff.map(|cutoff| time <= cutoff),
+    };
+    let cutoffs = BTreeSet::from_iter(plan.type_cutoffs.values().copied().chain(plan.default_cutoff));
+    cutoffs.into_iter().map(|cutoff| (cutoff, Arc::new(select_types(cutoff)))).collect()
+}
+
+impl Context {
+    /// Commits what the retention of `pass` adds to the expiry set for `shard`, unless `pass` is a dry run. Returns the pass
+    /// that rewrites the shard from the resulting set, and the number of entries that holds keep.
+    pub async fn commit_expiry(&self, shard: &ShardView, pass: &Pass) -> Result<(Pass, u64), ArchiveError> {
+        let Some(plan) = &pass.retention else { return Ok((pass.clone(), 0)) };
+        let (mut decision, mut copies) = (self.decide_expiry(shard, plan).await?, BTreeMap::new());
+        let streams = if self.writes_shard(shard) { self.list_shard_streams(shard) } else { Vec::new() };
+        let mut withheld_robots = BTreeSet::new();
+        // In an unforked sealed stream, the store has recognized each copy by its hashes.
+        for stream in streams.into_iter().filter(|it| it.class != StreamClass::Sealed || self.is_forked(*it)) {
+            let logged = self.decide_withheld_records(stream, &decision.set.get_chain(&stream.chain).clone()).await?;
+            for release in logged.forks {
+                decision.add_change(ExpiryChange::Release { chain: stream.chain, release });
+            }
+            withheld_robots.extend(logged.has_undecided_payload.then_some(stream.robot));
+            copies.insert(stream, logged.copies);
+        }
+        self.withheld_robots.lock().insert(shard.id, withheld_robots);
+        if !pass.is_dry_run && !decision.changes.is_empty() {
+            self.cluster.extend_expiry_set(plan, decision.changes.clone()).await.map_err(ArchiveError::Retention)?;
+            // Another replica can have extended the set meanwhile.
+            decision.set = self.cluster.get_expiry_set();
+            decision.changes.into_iter().for_each(|change| _ = decision.set.apply_change(change));
+        }
+        Ok((Pass { expiry: decision.set, copies, ..pass.clone() }, decision.held_entry_count))
+    }
+
+    /// Returns what `plan` adds to the expiry set for `shard`.
+    async fn decide_expiry(&self, shard: &ShardView, plan: &RetentionPlan) -> Result<Decision, ArchiveError> {
+        let mut decision = Decision { set: self.cluster.get_expiry_set(), changes: Vec::new(), held_entry_count: 0 };
+        let levels = list_levels(plan);
+        for &robot in shard.robots.iter().filter(|robot| !plan.exempt_robots.contains(robot)) {
+            let mut chains = BTreeMap::<ChainId, Vec<StreamStatus>>::new();
+            self.store.list_streams(robot).into_iter().for_each(|it| chains.entry(it.key.chain).or_default().push(it));
+            // The set is keyed by chain, and only the holds of the chain's owner protect its entries.
+            for streams in chains.into_values().filter(|streams| !self.cluster.has_other_owner(&streams[0].key)) {
+                // Another replica than the writer can have a branch that the writer's extents do not replace.
+                if self.writes_shard(shard) || streams.iter().any(|status| status.is_forked) {
+                    self.record_progress();
+                    self.decide_chain(&streams, plan, &levels, &mut decision).await?;
+                }
+            }
+        }
+        Ok(decision)
+    }
+
+    /// Adds the changes of the chain that has `streams` to `decision`.
+    async fn decide_chain(
+        &self,
+        streams: &[StreamStatus],
+        plan: &RetentionPlan,
+        levels: &[(Timestamp, Arc<TypeSelection>)],
+        decision: &mut Decision,
+    ) -> Result<(), ArchiveError> {
+        let (chain, has_branches) = (streams[0].key.chain, streams.len() > 1 || streams[0].is_forked);
+        let committed = decision.set.get_chain(&chain).clone();
+        let create_level = |(received_before, types): &(Timestamp, Arc<TypeSelection>)| DueEntries {
+            ranges: ExpiredRanges {
+                types: types.clone(),
+                sequences: SequenceSet::default(),
+                received_before: *received_before,
+                clocks: ClockBound::default(),
+            },
+            added: SequenceSet::default(),
+        };
+        let levels = levels.iter().map(create_level).collect();
+        let mut table = DueTable { expiry: &committed, levels, matching: SequenceSet::default() };
+        for status in streams {
+            self.collect_due_entries(&status.key, plan.get_latest_cutoff(), &mut table).await?;
+        }
+        let mut held = SequenceSet::default();
+        if let Some(due) = table.levels.last().map(|it| &it.ranges.sequences).filter(|due| !due.is_empty()) {
+            for status in streams {
+                for &range in self.find_held_entries(plan, status).await?.payloads.intersect(due).get_ranges() {
+                    held.insert(self.widen_to_records(&status.key, range).await?);
+                }
+            }
+        }
+        decision.held_entry_count += held.intersect(&table.matching).get_count();
+        for DueEntries { ranges, added } in table.levels {
+            let added = added.subtract(&held);
+            if !added.is_empty() {
+                // With branches, the new ranges replace those of the last pass, which have other bounds.
+                let sequences = if has_branches { ranges.sequences.subtract(&held) } else { added };
+                let ranges = ExpiredRanges { sequences, ..ranges };
+                decision.add_change(ExpiryChange::Expire { chain, ranges, has_branches });
+            }
+        }
+        for status in streams {
+            for ranges in self.list_seeds(&status.key, &committed, decision.set.get_chain(&chain)).await? {
+                decision.add_change(ExpiryChange::Expire { chain, ranges, has_branches });
+            }
+        }
+        let decided = decision.set.get_chain(&chain).clone();
+        for status in streams.iter().filter(|_| has_branches && decided != committed) {
+            let mut blocks = self.list_withheld_blocks(&status.key, decided.clone()).await?;
+            blocks.retain(|block| !committed.may_withhold(block));
+            let release = self.find_stored_branches(status, streams, blocks).await?;
+            decision.add_change(ExpiryChange::Release { chain, release });
+        }
+        Ok(())
+    }
+
+    /// Adds each extent of `stream` to `table`, and each hot record that was received before `latest_cutoff`.
+    async fn collect_due_entries(
+        &self,
+        stream: &StreamKey,
+        latest_cutoff: Timestamp,
+        table: &mut DueTable<'_>,
+    ) -> Result<(), ArchiveError> {
+        if table.levels.is_empty() {
+            return Ok(());
+        }
+        let mut ranges = Vec::from_iter(self.store.list_hot_ranges(stream, latest_cutoff).await?.iter().map(|it| it.1));
+        for (_, extent) in self.store.list_extents(stream).await? {
+            match get_receipt(&extent.summary, extent.policy_tag) {
+                // The pass rewrites the extent to date it, and one record without a receipt must not keep the others.
+                Timestamp::MAX if self.cluster.get_confirmed_time().is_some() => {
+                    ranges.push(extent.summary.range.sequences)
+                }
+                receipt => table.add_summary(&extent.summary, receipt),
+            }
+        }
+        // A block has the receipt of its last record, and an earlier record can be late backlog.
+        for range in ranges {
+            let mut next_sequence = Some(range.first);
+            while let Some(first) = next_sequence {
+                self.record_progress();
+                let page =
+                    self.store.read_metadata(stream, SequenceRange { first, ..range }, METADATA_PAGE_BYTES).await?;
+                page.records.iter().for_each(|record| table.add_summary(&record.summary, record.summary.received_at));
+                next_sequence = page.next_sequence;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `range` with the rest of the records at its ends, because a hold keeps whole records.
+    async fn widen_to_records(&self, stream: &StreamKey, range: SequenceRange) -> Result<SequenceRange, ArchiveError> {
+        let mut widened = range;
+        for sequence in [range.first, range.last] {
+            let summaries = match self.store.read_summaries(stream, SequenceRange::new(sequence, sequence)).await {
+                // A destroyed record has no payload that a hold could keep.
+                Err(StoreError::Corrupt { .. }) => continue,
+                result => result?,
+            };
+            for summary in summaries.iter().filter(|it| !it.flags.intersects(cbb_format::SummaryFlags::EXPIRED)) {
+                let SequenceRange { first, last } = summary.range.sequences;
+                widened = SequenceRange::new(widened.first.min(first), widened.last.max(last));
+            }
+        }
+        Ok(widened)
+    }
+
+    /// Returns the release of those entries of `blocks` that are no copies. The `blocks` of the stream with `status` were
+    /// stored before their sequences expired, so hashes can still compare them with the chain's `streams`.
+    async fn find_stored_branches(
+        &self,
+        status: &StreamStatus,
+        streams: &[StreamStatus],
+        blocks: Vec<Summary>,
+    ) -> Result<Release, ArchiveError> {
+        let (class, sequences) = (status.key.class, SequenceSet::default());
+        let mut release = Release { class, sequences, received_until: Timestamp::MIN };
+        for block in blocks {
+            // Within one stream, the store has dropped each duplicate.
+            let (mut is_other_branch, mut released) = (status.is_forked, block.range.sequences);
+            for other in streams.iter().filter(|other| other.key != status.key) {
+                let held = SequenceSet::from_iter(other.ranges.iter().map(|range| range.sequences));
+                if held.overlaps(block.range.sequences) {
+                    is_other_branch = true;
+                    released.first = released.first.max(self.find_copy_end(&block, &other.key, &held).await?);
+                }
+            }
+            if is_other_branch && released.first <= released.last {
+                release.sequences.insert(released);
+                let receipt = Some(block.received_at).filter(|time| *time != Timestamp::MAX);
+                release.received_until = release.received_until.max(receipt.unwrap_or(Timestamp::MIN));
+            }
+        }
+        Ok(release)
+    }
+
+    /// Returns the sequence after the last entry of `block` that the stream `other`, which holds `held`, has too.
+    async fn find_copy_end(&self, block: &Summary, other: &StreamKey, held: &SequenceSet) -> Result<u64, ArchiveError> {
+        let (sequences, mut copy_end) = (block.range.sequences, 0);
+        for record in self.store.read_records(&block.stream, sequences, usize::MAX).await?.records {
+            let first = record.get_summary().range.sequences.first;
+            let hashes = self.platform.run_blocking(WorkClass::Background, move || compute_hashes(&record)).await;
+            let entries = Vec::from_iter((first..).zip(hashes).filter(|(sequence, _)| held.contains(*sequence)));
+            // An entry's hash covers all earlier entries, so the common entries are a prefix.
+            let mut candidates = &entries[..];
+            while let Some((sequence, hash)) = candidates.get(candidates.len() / 2) {
+                let (earlier, later) = candidates.split_at(candidates.len() / 2);
+                if self.store.contains(other, *sequence, hash).await? {
+                    (copy_end, candidates) = (copy_end.max(sequence + 1), &later[1..]);
+                } else {
+                    candidates = earlier;
+                }
+            }
+        }
+        Ok(copy_end)
+    }
+}
+
+/// Returns the hash of each entry of `record`, or nothing if `record` cannot be decoded. It blocks.
+fn compute_hashes(record: &StoredRecord) -> Vec<Hash> {
+    let mut decoded = DecodedSegment::default();
+    let result = Segment::parse(record.segment.clone()).and_then(|segment| decoded.decode(&segment));
+    result.map_or(Vec::new(), |()| decoded.get_hashes().to_vec())
+}

@@ -1,0 +1,165 @@
+//! What a pass adds to the expiry set, and what a replica rewrites from that set.
+
+use std::sync::Arc;
+
+use cbb_archive::{Archive, LogLeaf, RetentionPlan};
+use cbb_expiry::ExpirySet;
+use cbb_format::{DecodedSegment, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary};
+use cbb_storage::testing::{DIGEST_SECRET, TestChain, read_stream};
+use cbb_storage::{Priority, Store};
+use parking_lot::Mutex;
+
+use crate::passes::archive_records;
+use crate::retention::{DAY_NS, create_plan, open_memory_node_in, set_receipt};
+use crate::single_node::SingleShard;
+
+struct TestNode {
+    store: Store,
+    archive: Archive,
+    set: Arc<Mutex<ExpirySet>>,
+}
+
+impl TestNode {
+    /// Opens a node that has archived `chain`, and whose log has a leaf for each 50 entries of `chain`.
+    async fn open(chain: &TestChain, set: Arc<Mutex<ExpirySet>>) -> Self {
+        let create_leaf = |record: StoredRecord| {
+            let Summary { range, received_at, .. } = *record.get_summary();
+            LogLeaf { sequences: range.sequences, last_hash: range.last_hash, received_at }
+        };
+        let leaves = chain.build_records(50).into_iter().map(create_leaf).collect();
+        let (store, archive) =
+            open_memory_node_in(SingleShard { leaves, expiry_set: set.clone(), ..Default::default() }).await;
+        archive_records(&store, &archive, chain.build_records(10)).await;
+        Self { store, archive, set }
+    }
+
+    async fn apply_plan(&self, plan: RetentionPlan) -> cbb_archive::PassReport {
+        let report = self.archive.apply_retention(plan, false, |_| ()).await.unwrap();
+        self.archive.release_copies().await.unwrap();
+        report
+    }
+
+    /// Stores `sequences` of `chain` as a robot's upload of three days later.
+    async fn upload_late(&self, chain: &TestChain, first: u64, last: u64) {
+        let records = (first..=last).step_by(20).map(|first| chain.build_record(first, last.min(first + 19)));
+        let records = records.map(|record| set_receipt(record, chain.get_time(0) + 3 * DAY_NS));
+        self.store.insert(records.collect(), Priority::Live).await.unwrap();
+    }
+
+    /// Returns the first and the last event of `stream` that has a payload: as stored, and as served.
+    async fn find_payloads(&self, stream: &StreamKey) -> [Option<(u64, u64)>; 2] {
+        let stored = read_stream(&self.store, stream).await.unwrap();
+        let served = self.set.lock().filter_records(stored.clone(), DIGEST_SECRET).unwrap();
+        [stored, served].map(|records| {
+            let (mut decoded, mut sequences) = (DecodedSegment::default(), Vec::new());
+            for record in records.into_iter().filter(|record| !record.is_tombstone()) {
+                decoded.decode(&Segment::parse(record.segment).unwrap()).unwrap();
+                let events = decoded.iter_entries().filter(|it| !it.event_type.starts_with("cbb."));
+                sequences.extend(events.filter(|it| it.payload.get_bytes().is_some()).map(|it| it.header.sequence));
+            }
+            sequences.iter().copied().min().zip(sequences.iter().copied().max())
+        })
+    }
+}
+
+/// Returns a fork of `chain` at `sequence` whose clocks go on as those of `chain` do.
+fn fork_with_reset_clocks(chain: &TestChain, sequence: u64) -> TestChain {
+    let mut fork = chain.fork_at(sequence);
+    fork.entries.truncate(sequence as usize);
+    fork.time = chain.get_time(sequence);
+    fork.extend_to(500);
+    fork
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_of_a_spool_is_withheld_at_once_and_deleted_by_the_next_pass() {
+    let chain = TestChain::generate(0, 1000);
+    let node = TestNode::open(&chain, Arc::default()).await;
+    node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+    node.upload_late(&chain, 40, 99).await;
+    assert_eq!(node.find_payloads(&chain.stream).await, [Some((40, 99)), None]);
+    node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+    assert_eq!(node.find_payloads(&chain.stream).await, [None, None]);
+    assert_eq!(node.archive.list_withheld_robots(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_releases_a_fork_whose_clocks_were_reset_and_deletes_nothing_undecided() {
+    let chain = TestChain::generate(0, 1000);
+    let node = TestNode::open(&chain, Arc::default()).await;
+    node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+    node.upload_late(&fork_with_reset_clocks(&chain, 220), 160, 499).await;
+    assert_eq!(node.find_payloads(&chain.stream).await, [Some((160, 499)), None]);
+    node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+    // The leaf that ends at 199 proves the copy, and the leaf that ends at 249 proves the fork.
+    let [stored, served] = node.find_payloads(&chain.stream).await;
+    assert_eq!((stored, served), (Some((200, 499)), Some((249, 499))));
+    assert_eq!(node.archive.list_withheld_robots(), [chain.stream.robot]);
+
+    node.apply_plan(create_plan(chain.time + 4 * DAY_NS)).await;
+    assert_eq!(node.find_payloads(&chain.stream).await, [None, None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_that_was_stored_before_its_sequences_expired_stays_served() {
+    let chain = TestChain::generate(0, 1000);
+    let node = TestNode::open(&chain, Arc::default()).await;
+    node.upload_late(&fork_with_reset_clocks(&chain, 220), 220, 499).await;
+    node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+    assert_eq!(node.find_payloads(&chain.stream).await, [Some((220, 499)); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_for_some_types_deletes_a_revoked_copy() {
+    let mut chain = TestChain::new(0);
+    (1..100).for_each(|index| _ = chain.append_event("lidar", vec![index]));
+    let node = TestNode::open(&chain, Arc::default()).await;
+    let plan = RetentionPlan { type_cutoffs: [("lidar".into(), chain.time + DAY_NS)].into(), ..Default::default() };
+    chain.stream.class = StreamClass::AfterRevocation;
+    node.upload_late(&chain, 10, 99).await;
+    node.apply_plan(plan).await;
+    assert_eq!(node.find_payloads(&chain.stream).await, [None, None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_rewrites_from_the_set_without_a_rule() {
+    let (chain, set) = (TestChain::generate(0, 1000), Arc::<Mutex<ExpirySet>>::default());
+    let [primary, replica] = [TestNode::open(&chain, set.clone()).await, TestNode::open(&chain, set).await];
+    let mut plan = create_plan(chain.time + DAY_NS);
+    plan.held_sequences.insert(chain.stream.chain, SequenceSet::from_iter([SequenceRange::new(805, 805)]));
+    primary.apply_plan(plan).await;
+    assert_eq!(replica.find_payloads(&chain.stream).await, [Some((1, 999)), Some((800, 809))]);
+    // The hold has been released since, and only a pass with a rule expires its entries.
+    assert!(replica.apply_plan(RetentionPlan::default()).await.expiry.deleted_entries > 900);
+    assert_eq!(replica.find_payloads(&chain.stream).await, [Some((800, 809)); 2]);
+    assert_eq!(replica.apply_plan(RetentionPlan::default()).await, Default::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_pass_seeds_the_set_from_tombstones_and_redactions_of_a_removed_rule() {
+    let mut chain = TestChain::new(0);
+    (1..200).for_each(|index| _ = chain.append_event(if index < 100 { "lidar" } else { "brake" }, vec![index]));
+    let type_plan =
+        RetentionPlan { type_cutoffs: [("lidar".into(), chain.time + DAY_NS)].into(), ..Default::default() };
+    for (plan, expected) in [(type_plan, Some((100, 199))), (create_plan(chain.time + DAY_NS), None)] {
+        let set = Arc::<Mutex<ExpirySet>>::default();
+        let [node, replica] = [TestNode::open(&chain, set.clone()).await, TestNode::open(&chain, set.clone()).await];
+        node.apply_plan(plan).await;
+        *set.lock() = ExpirySet::default();
+        assert_eq!(replica.find_payloads(&chain.stream).await[1], Some((1, 199)));
+        node.apply_plan(RetentionPlan::default()).await;
+        assert_eq!(replica.find_payloads(&chain.stream).await[1], expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_backlog_in_a_hole_of_the_set_is_served() {
+    let (chain, set) = (TestChain::generate(0, 300), Arc::<Mutex<ExpirySet>>::default());
+    let (store, archive) = open_memory_node_in(SingleShard { expiry_set: set.clone(), ..Default::default() }).await;
+    let node = TestNode { store, archive, set };
+    node.store.insert(vec![chain.build_record(0, 99), chain.build_record(200, 299)], Priority::Live).await.unwrap();
+    node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+    node.upload_late(&chain, 100, 199).await;
+    node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+    assert_eq!(node.find_payloads(&chain.stream).await, [Some((100, 199)); 2]);
+}

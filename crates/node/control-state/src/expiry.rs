@@ -1,0 +1,59 @@
+//! The commands that extend the expiry set.
+
+use cbb_expiry::{ExpiryChange, Release};
+use cbb_format::{ChainId, SequenceSet, StreamClass};
+
+use crate::{Command, CommandError, ControlState, RetentionCommand};
+
+/// A command ends at about this size, which is well below Raft's limit.
+const COMMAND_BYTES: usize = 1 << 20;
+
+/// Returns an upper bound on the encoded size of `change`.
+fn estimate_length(change: &ExpiryChange) -> usize {
+    let (sequences, name_bytes) = match change {
+        ExpiryChange::Expire { ranges, .. } => {
+            (&ranges.sequences, ranges.types.named_types.keys().map(|name| name.len() + 3).sum())
+        }
+        ExpiryChange::Release { release, .. } => (&release.sequences, 0),
+    };
+    100 + name_bytes + 20 * sequences.get_ranges().len()
+}
+
+/// Returns the commands that commit `changes`. With a `policy_version`, they fail after a change of a rule or a hold.
+pub fn create_expiry_commands(policy_version: Option<u64>, changes: &[ExpiryChange]) -> Vec<Command> {
+    let mut byte_count = 0;
+    let has_room = |change: &ExpiryChange, _: &ExpiryChange| {
+        byte_count += estimate_length(change);
+        let is_full = byte_count >= COMMAND_BYTES;
+        byte_count = if is_full { 0 } else { byte_count };
+        !is_full
+    };
+    let create_command = |changes: &[ExpiryChange]| {
+        Command::Retention(RetentionCommand::ExtendExpirySet { policy_version, changes: changes.to_vec() })
+    };
+    changes.chunk_by(has_room).map(create_command).collect()
+}
+
+impl ControlState {
+    /// Returns the changes that serve what `chain` has withheld among `sequences`, if it was received by `time`.
+    pub fn list_release_changes(&self, chain: ChainId, sequences: &SequenceSet, time: i64) -> Vec<ExpiryChange> {
+        let sequences = self.expiry_set.get_chain(&chain).list_sequences().intersect(sequences);
+        let classes = [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed];
+        let releases = classes.map(|class| Release { class, sequences: sequences.clone(), received_until: time });
+        let releases = releases.into_iter().filter(|release| !release.sequences.is_empty());
+        releases.map(|release| ExpiryChange::Release { chain, release }).collect()
+    }
+
+    /// Applies a command of retention, which also has the commands of the expiry set.
+    pub(crate) fn apply_retention_command(&mut self, command: RetentionCommand) -> Result<(), CommandError> {
+        let RetentionCommand::ExtendExpirySet { policy_version, changes } = command else {
+            return self.retention.apply(command, &self.holds, &mut self.retention_grace);
+        };
+        if let Some(policy_version) = policy_version {
+            self.check_deletion()?;
+            self.retention.check_policy_version(policy_version, &self.holds)?;
+        }
+        changes.into_iter().for_each(|change| _ = self.expiry_set.apply_change(change));
+        Ok(())
+    }
+}

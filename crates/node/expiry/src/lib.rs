@@ -1,0 +1,19 @@
+//! The set of expired entries, on which all nodes agree.
+//!
+//! Retention commits an [`ExpiryChange`] to the control state before it rewrites a file. From then on,
+//! [`ExpirySet::filter_records`] removes the payloads from every read, whichever copy serves the read. The rewrite only
+//! frees the space. `docs/storage.md` has the rules.
+
+mod chain;
+mod encoding;
+mod filter;
+mod payloads;
+mod ranges;
+mod set;
+mod types;
+
+pub use chain::{ChainExpiry, Verdict};
+pub use payloads::{redact_payload, rewrite_payloads};
+pub use ranges::{ClockBound, ExpiredRanges, Release};
+pub use set::{ExpiryChange, ExpirySet};
+pub use types::TypeSelection;

@@ -1,0 +1,48 @@
+# One committed expiry set
+
+## Problem
+
+Expiry was a rewrite of files, and no read enforced it. Every other copy therefore brought payloads back: a replica that had missed a
+pass, a replica whose shards moved away and back, a robot's old image, and a second stream under a revoked key. Five
+expected-failure tests and four scripts on real processes showed that. Each earlier fix had repaired one kind of copy
+([replica-that-missed-retention.md](replica-that-missed-retention.md), [salvage-revived-expired-payloads.md](salvage-revived-expired-payloads.md)).
+
+## Decision
+
+A pass decides first, commits the ranges to the control state, and then rewrites from the set alone. `ExpirySet::filter_records`
+removes the payloads on each read.
+
+| Question | Chosen | Rejected, on paper unless stated |
+|---|---|---|
+| Where the filter runs | On the coordinator, after its read repair. A scan, a count and a part get the coordinator's ranges with the request | On the replica with its own state: read repair would store the redacted record, and so destroy a withheld fork. A replica's state can also lag |
+| When the ranges are committed | Before the rewrite, from the index and the hot records' metadata | With each catalogue entry. An extent's tag would lack the ranges of its own pass, so each extent would be rewritten twice |
+| Who decides | Each node that writes; the set is the union | The primary alone. Without an archive, `retention apply` would have to wait for it on every other node |
+| Headers of fully expired entries | Not filtered; a lagging replica lists them until its rewrite | An exact set of deleted headers. It has a hole for the leaf of each retained entry, so it grows with every boot for ever |
+| Bounds of a chain with branches | One per commit, dropped once a later one covers its sequences | One per chain. The expiry of other sequences would then pass the receipt of a held fork, and delete it |
+| An extent's tag | The checksum of the set's ranges in the extent, encoded as the rules were | A new encoding. Every redacted extent of an existing archive would be rewritten once |
+
+The encoded size is 154 bytes for a chain with three ages, 220 with 10 holds and 725 with 100.
+
+## Wrong guesses
+
+- That the store has compared every record that it holds. It compares within one stream. A fork under a revoked key, with equal clocks,
+  was withheld although the originals were still there, and `resend_after_a_revocation_stores_only_the_unsaved_entries` failed. The decision
+  now compares such blocks by hash with the other streams.
+- That an extent's receipt can decide for all of its records. One unconfirmed receipt leaves the extent without a date, and
+  `unconfirmed_records_without_a_descendant_expire_from_their_first_confirmed_pass` failed. Such an extent is decided by record.
+- That "a citation is `expired` only if the set has its target" keeps `lost_tail`. The set has the sequence, because the next boot reused
+  it, and the token's clocks are within the bounds. Retention instead keeps the header that proves the status, for each
+  `lost_tail` finding and for each citation of a held event.
+
+## An export that did not verify
+
+A replica had the first entries of a leaf, and only a tombstone for its end. The export asked the primary to log those entries again,
+but the primary had deleted them too. Filtering payloads does not help, since the headers need the proof. The export now removes such
+entries if the set has them, and states them as expired. The test is
+`export_verifies_if_one_replica_keeps_the_start_of_a_leaf_that_the_others_have_deleted`.
+
+## Recycled logs
+
+A write-ahead log was reused without truncation, so the end of one long log survived any number of shorter ones, and an idle
+node kept its spare log for ever. A flushed log is now truncated to its own length, and removed if it is not reused within `max_log_age`.
+That costs one more sync per log, and new blocks for a log that is longer than its predecessor. Neither was measured.
