@@ -46,7 +46,7 @@ impl SavedRanges {
         self.0.get(&chain).cloned().unwrap_or_default()
     }
 
-    fn covers(&self, descriptor: &SegmentDescriptor) -> bool {
+    pub(super) fn covers(&self, descriptor: &SegmentDescriptor) -> bool {
         self.0.get(&descriptor.chain).is_some_and(|ranges| ranges.covers(descriptor.range.sequences))
     }
 }
@@ -372,6 +372,11 @@ impl SpoolIndex {
     pub fn list_removable_files(&self) -> Vec<FileName> {
         let is_removable = |file: &FileName| Some(*file) < self.head_file && Some(*file) != self.rebatching_file;
         self.saved_files.iter().copied().filter(is_removable).collect()
+    }
+
+    /// Whether every segment in the file of the chain's head is acknowledged.
+    pub fn is_head_file_saved(&self) -> bool {
+        self.head_file.is_some_and(|file| self.saved_files.contains(&file))
     }
 
     fn update_saved_files(&mut self, file: FileName) {

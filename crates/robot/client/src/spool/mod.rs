@@ -2,10 +2,12 @@
 //!
 //! Sealed segments are appended and synced to numbered `.journal` files. A journal that is left
 //! with many small unsaved segments is replaced by a `.backlog` file of large ones. A file is
-//! removed when all its segments are acknowledged, unless it holds the chain's head.
+//! removed when all its segments are acknowledged, unless it holds the chain's head. Retention
+//! cannot reach a robot, so a journal with acknowledged segments is closed after a minute, and at a shutdown.
 
 mod boot_starts;
 mod frame;
+mod head_copy;
 mod index;
 mod live_queue;
 mod merge;

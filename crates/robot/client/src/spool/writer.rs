@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cbb_platform::{File, OpenMode};
 
 use super::frame::{FrameBuffer, FrameKind};
+use super::head_copy::extract_head_copy;
 use super::{
     EncodedSegment, FileName, Frame, HEAD_MARKER_SUFFIX, SavedRanges, SegmentDescriptor, SpoolDirectory,
     TAIL_FILE_NAMES,
@@ -15,12 +16,15 @@ use crate::ClientError;
 const JOURNAL_TARGET_BYTES: u64 = 1 << 20;
 /// Limits the memory that rebatching a journal of highly compressible data takes.
 const JOURNAL_UNCOMPRESSED_BYTES: u64 = 16 << 20;
+/// A journal whose first segment is acknowledged is closed once it spans this long, so that it can be removed.
+const SAVED_JOURNAL_SPAN_NS: u64 = 60 * cbb_format::NANOSECONDS_PER_SECOND as u64;
 
 struct Journal {
     name: FileName,
     file: Arc<dyn File>,
     length: u64,
     uncompressed_bytes: u64,
+    first_segment: Option<SegmentDescriptor>,
 }
 
 impl Journal {
@@ -41,9 +45,13 @@ pub(crate) struct SpoolWriter {
     journal_limit_bytes: u64,
     /// The last durable segment of the current chain.
     head: Option<SegmentDescriptor>,
+    /// Where this writer has put `head`.
+    head_frame: Option<(FileName, Frame)>,
     /// The number in the name of the head marker that this writer has created.
     marked_number: Option<u64>,
     tail_files: [Option<Arc<dyn File>>; 2],
+    /// The last sequence and the length of the latest copy in each of `tail_files`.
+    tail_ends: [Option<(u64, u64)>; 2],
     next_tail_index: usize,
 }
 
@@ -55,8 +63,10 @@ impl SpoolWriter {
             next_file_number,
             journal_limit_bytes: JOURNAL_TARGET_BYTES,
             head: None,
+            head_frame: None,
             marked_number: None,
             tail_files: [None, None],
+            tail_ends: [None, None],
             next_tail_index: 0,
         }
     }
@@ -86,7 +96,7 @@ impl SpoolWriter {
         if let (Some(saved_ranges), Some(head)) = (saved_ranges, &head) {
             buffer.push_frame(FrameKind::SavedRanges, head, &saved_ranges.encode());
         }
-        let frames = (segments.iter())
+        let frames: Vec<Frame> = (segments.iter())
             .map(|segment| buffer.push_frame(FrameKind::Segment, &segment.descriptor, &segment.bytes))
             .collect();
         if let Err(error) = self.write_durably(&journal, &buffer.bytes) {
@@ -99,6 +109,8 @@ impl SpoolWriter {
             return Err(error);
         }
         self.head = head;
+        self.head_frame = frames.last().map(|frame| (journal.name, *frame)).or(self.head_frame);
+        journal.first_segment = journal.first_segment.or(segments.first().map(|segment| segment.descriptor));
         journal.length += buffer.bytes.len() as u64;
         if let Some(segment) = segments.last() {
             journal.write_commit_frame(&segment.descriptor);
@@ -111,6 +123,44 @@ impl SpoolWriter {
             self.journal = Some(journal);
         }
         Ok(result)
+    }
+
+    /// Whether the journal has kept a segment of `saved_ranges` for [`SAVED_JOURNAL_SPAN_NS`]. It does not block.
+    pub fn has_old_saved_segment(&self, saved_ranges: &SavedRanges) -> bool {
+        let first = self.journal.as_ref().and_then(|journal| journal.first_segment);
+        first.zip(self.head).is_some_and(|(first, head)| {
+            head.last_monotonic_time.saturating_sub(first.last_monotonic_time) >= SAVED_JOURNAL_SPAN_NS
+                && saved_ranges.covers(&first)
+        })
+    }
+
+    /// Makes the next append start a journal.
+    pub fn close_journal(&mut self) {
+        self.journal = None;
+    }
+
+    /// Starts a journal that has no event, and only the end of the acknowledged head segment. Returns the result of
+    /// [`Self::append_segments`], unless the head is unreadable or ends with an event.
+    pub fn copy_head(&mut self, saved_ranges: &SavedRanges) -> Result<Option<(FileName, u64, Vec<Frame>)>, ClientError> {
+        let Some((name, frame)) = self.head_frame else { return Ok(None) };
+        let head = self.directory.read_segment(name, &frame)?.map(|bytes| EncodedSegment { descriptor: frame.descriptor, bytes });
+        let Some(copy) = head.and_then(extract_head_copy) else { return Ok(None) };
+        self.close_journal();
+        self.append_segments(&[copy], Some(saved_ranges)).map(Some)
+    }
+
+    /// Removes what the tail files have of entries that are sealed and durable.
+    pub fn truncate_tails(&self) -> Result<(), ClientError> {
+        let Some(head) = self.head else { return Ok(()) };
+        for (name, end) in TAIL_FILE_NAMES.into_iter().zip(self.tail_ends) {
+            let length = end.filter(|(last, _)| *last > head.range.sequences.last).map_or(0, |(_, length)| length);
+            self.directory.access_file(name, |file_system, path| match file_system.open(path, OpenMode::Read) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+                Ok(file) if file.get_length()? <= length => Ok(()),
+                _ => file_system.open(path, OpenMode::Write)?.set_length(length),
+            })?;
+        }
+        Ok(())
     }
 
     /// Lets the next boot notice the loss of the journal `number`, instead of continuing from an older one.
@@ -128,7 +178,7 @@ impl SpoolWriter {
         let name = FileName { number: self.next_file_number, is_rebatched: false };
         self.next_file_number += 1;
         let file = self.directory.access_file(name, |file_system, path| file_system.open(path, OpenMode::Write))?;
-        Ok(Journal { name, file, length: 0, uncompressed_bytes: 0 })
+        Ok(Journal { name, file, length: 0, uncompressed_bytes: 0, first_segment: None })
     }
 
     fn write_durably(&self, journal: &Journal, bytes: &[u8]) -> Result<(), ClientError> {
@@ -149,6 +199,7 @@ impl SpoolWriter {
         buffer.push_frame(FrameKind::Segment, &tail.descriptor, &tail.bytes);
         let index = self.next_tail_index;
         self.next_tail_index ^= 1;
+        self.tail_ends[index] = Some((tail.descriptor.range.sequences.last, buffer.bytes.len() as u64));
         let directory = &self.directory;
         directory.access_file(TAIL_FILE_NAMES[index], |file_system, path| {
             let file = match &self.tail_files[index] {
