@@ -260,6 +260,23 @@ impl Writer {
     }
 }
 
+/// Truncates the tail files. After the last write, it also replaces the head's journal if all of that is acknowledged.
+fn erase_saved_events(shared: &Shared, disk: &mut Writer, is_last_write: bool) -> Result<(), crate::ClientError> {
+    disk.writer.truncate_tails()?;
+    let uplink = shared.uplink.lock();
+    let saved_ranges =
+        (is_last_write && uplink.index.is_head_file_saved()).then(|| uplink.index.get_saved_ranges().clone());
+    drop(uplink);
+    let Some(saved_ranges) = saved_ranges else { return Ok(()) };
+    let Some((file, length, frames)) = disk.writer.copy_head(&saved_ranges)? else { return Ok(()) };
+    let mut uplink = shared.uplink.lock();
+    uplink.index.add_frames(file, length, frames);
+    let removable_files = uplink.index.list_removable_files();
+    removable_files.iter().for_each(|file| uplink.index.remove_file(*file));
+    drop(uplink);
+    removable_files.into_iter().try_for_each(|file| disk.spool.remove_file(file))
+}
+
 /// Signs, compresses and durably appends `segments`, releases them, and removes saved files.
 fn write_segments(
     shared: &Shared,
@@ -281,7 +298,13 @@ fn write_segments(
     // Acknowledgements are made durable before their files go, so that the next boot can tell a
     // saved range from a lost one.
     let saved_ranges = (is_last_write || !removable_files.is_empty()).then(|| uplink.index.get_saved_ranges().clone());
+    let has_old_saved_segment = disk.writer.has_old_saved_segment(uplink.index.get_saved_ranges());
     drop(uplink);
+    // A journal with only a frame of acknowledgements would hold no head.
+    let is_new_journal = has_old_saved_segment && !disk.unwritten.is_empty();
+    if is_new_journal {
+        disk.writer.close_journal();
+    }
     if is_forked && !disk.is_fork_marked {
         disk.is_fork_marked = disk.spool.mark_forked(shared.chain).is_ok();
     }
@@ -328,6 +351,12 @@ fn write_segments(
         if let Err(error) = disk.spool.remove_file(file) {
             tracing::warn!(%error, "cannot remove a saved spool file");
         }
+    }
+    if (is_new_journal || is_last_write)
+        && disk.unwritten.is_empty()
+        && let Err(error) = erase_saved_events(shared, disk, is_last_write)
+    {
+        tracing::warn!(%error, "cannot remove acknowledged events from the spool");
     }
     let limit_bytes = disk.spool.get_limit_bytes(spool_bytes, shared.config.options.spool_limit_bytes);
     disk.writer.set_spool_limit(limit_bytes);

@@ -141,9 +141,15 @@ impl SpoolWriter {
 
     /// Starts a journal that has no event, and only the end of the acknowledged head segment. Returns the result of
     /// [`Self::append_segments`], unless the head is unreadable or ends with an event.
-    pub fn copy_head(&mut self, saved_ranges: &SavedRanges) -> Result<Option<(FileName, u64, Vec<Frame>)>, ClientError> {
+    pub fn copy_head(
+        &mut self,
+        saved_ranges: &SavedRanges,
+    ) -> Result<Option<(FileName, u64, Vec<Frame>)>, ClientError> {
         let Some((name, frame)) = self.head_frame else { return Ok(None) };
-        let head = self.directory.read_segment(name, &frame)?.map(|bytes| EncodedSegment { descriptor: frame.descriptor, bytes });
+        let head = self
+            .directory
+            .read_segment(name, &frame)?
+            .map(|bytes| EncodedSegment { descriptor: frame.descriptor, bytes });
         let Some(copy) = head.and_then(extract_head_copy) else { return Ok(None) };
         self.close_journal();
         self.append_segments(&[copy], Some(saved_ranges)).map(Some)

@@ -1,6 +1,7 @@
 //! Tests of the robot library on a virtual clock, an in-memory disk and a simulated cluster.
 
 mod chain;
+mod erasure;
 mod fake_cluster;
 mod fake_network;
 mod fixture;
