@@ -189,7 +189,8 @@ impl DecodedRobot {
                 |age_ms: u32| time.earliest.saturating_sub(i64::from(age_ms) * 1_000_000) <= scoped_window.to;
             let is_needed = !is_beyond_brackets
                 || entry.header().sequence == 0
-                || (entry.header().flags.retained && !branch.get_event_time(index).interval.is_after(scoped_window))
+                || ((entry.header().flags.retained || branch.entries[index].kind == EntryKind::Sources)
+                    && !branch.get_event_time(index).interval.is_after(scoped_window))
                 || matches!(branch.entries[index].kind, EntryKind::Loss { age_ms, .. } if is_fallback || can_reach(age_ms))
                 || scope.overlaps(&self.record, branch.get_event_time(index).interval);
             let is_dating = awaits_anchor
