@@ -12,7 +12,7 @@ presence proofs and holds share it.
 
 | Question | Options | Choice |
 |---|---|---|
-| How does a reader know that a boot has watermarks? | A watermark among the loaded entries; or a retained `cbb.sources` at the boot's start | Both. With watermarks alone, the seconds after a restart, when the agent holds its watermark, would be judged by the old rule: exactly the span that matters |
+| How does a reader know that a boot has watermarks? | A watermark among the loaded entries; or a `cbb.sources` at the boot's start | Both. With watermarks alone, the seconds after a restart, when the agent holds its watermark, would be judged by the old rule: exactly the span that matters |
 | A parked robot's cost | `cbb.watermark:512` with its payload is 12 bytes more than a heartbeat | A second type, `cbb.watermark`, with no payload. It is as long as `cbb.heartbeat`, and an idle robot can date the entry at the watermark |
 | Where does a loss name its source? | A new entry beside it; `subjects`; the header's `source` | The header. A second entry can land in another segment, and subjects select robots |
 | Does a break advance the settled time? | No; or to the entry after the break | It does. That span already names the earlier time. Otherwise the unloaded entries after a hole would look like a second hole in the window |
@@ -26,6 +26,9 @@ presence proofs and holds share it.
   was final. A named loss now starts at its own time, and never before a watermark that it does not contradict.
 - Letting any in-window report follow the first pose after the window changed a version 2 vector: a lineage of two chains is not ordered in time. Only a
   delayed event may follow it.
+- The source list was a `retained` entry at first. Retention keeps every record with such an entry, so the first record of each boot, with up to minutes of
+  backlog, never expired; 16 end-to-end tests showed it. A list ends with its boot, so it is now an ordinary system entry. Queries look it up by type, and
+  retention keeps it only for a hold or for a boot that outlasts the retention period.
 - A type filter could skip the record with a run's last watermark, which moves a span's start. The last four such records of a run are read, because a query
   can also leave out a second of entries in flight.
 

@@ -236,6 +236,7 @@ impl StreamPlanner {
                     && summary.subjects.is_empty()
                     && !summary.flags.intersects(SummaryFlags::RETAINED)
                     && !summary.types.contains(&NameHash::new(system::CLOCK))
+                    && !summary.has_type(cbb_format::SourceList::TYPE)
                     && !cbb_format::loss::is_declared(summary)
             };
             let run = &side[..side.len().min(1 + side.array_windows().take_while(|pair| is_regular(pair)).count())];

@@ -3,7 +3,7 @@
 use cbb_causality::{
     ClockPolicy, ClosingSearch, MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES, Narrowed, Window, narrow_window,
 };
-use cbb_format::{SequenceRange, SequenceSet, StreamKey, Summary, Timestamp};
+use cbb_format::{SequenceRange, SequenceSet, SourceList, StreamKey, Summary, SummaryFlags, Timestamp};
 use cbb_storage::{StreamIndex, StreamStatus};
 
 use crate::archive::Context;
@@ -33,6 +33,14 @@ impl Context {
         if let Some(time) = plan.held_until {
             let find = move |index: &StreamIndex<'_>| index.find_proven_ranges(Timestamp::MIN, time);
             self.store.search_stream(&stream, find).await?.iter().for_each(|it| held.payloads.insert(it.sequences));
+        }
+        // A boot that outlasts the retention period still needs its source list.
+        let cutoff = plan.get_earliest_cutoff();
+        let is_unexpired = move |summary: &Summary| summary.received_at >= cutoff;
+        if cutoff > Timestamp::MIN
+            && let Some(block) = self.store.find_first_block(&stream, SequenceRange::ALL, is_unexpired).await?
+        {
+            self.hold_source_list(&stream, &block, &mut held).await?;
         }
         // If lost entries return, their proofs run through the next record to the end of its leaf.
         let losses = plan.losses.get(&stream.chain).cloned().unwrap_or_default();
@@ -146,8 +154,35 @@ impl Context {
         Ok(())
     }
 
-    /// Adds the records from the bracket of `narrowed` to the watermark that settles `window`, and their anchors.
-    /// Retention deletes no source list, which is a retained entry.
+    /// Adds the record with the source list that is in force at the start of `summary`, and returns that record.
+    async fn hold_source_list(
+        &self,
+        stream: &StreamKey,
+        summary: &Summary,
+        held: &mut HeldEntries,
+    ) -> Result<Option<Summary>, ArchiveError> {
+        let (start, boot, mut end) = (summary.range.sequences.first, summary.first.boot, summary.range.sequences.first);
+        // The first block can have its lists only after `start`.
+        while let Some(block) =
+            self.store.search_stream(stream, move |index| index.find_last_source_list(end, boot)).await?
+        {
+            let records = self.read_overlap(stream, &block, SequenceRange::new(0, start - 1)).await?;
+            let has_list = |record: &Summary| {
+                record.has_type(SourceList::TYPE)
+                    && record.last.boot == boot
+                    && !record.flags.intersects(SummaryFlags::EXPIRED)
+            };
+            if let Some(record) = records.into_iter().rfind(has_list) {
+                held.headers.insert(record.range.sequences);
+                return Ok(Some(record));
+            }
+            end = block.range.sequences.first;
+        }
+        Ok(None)
+    }
+
+    /// Adds the source list of `window`, the records from the bracket of `narrowed` to the watermark that settles
+    /// `window`, and the anchors of those records.
     async fn hold_closing(
         &self,
         stream: &StreamKey,
@@ -157,10 +192,9 @@ impl Context {
         policy: &ClockPolicy,
         held: &mut HeldEntries,
     ) -> Result<(), ArchiveError> {
-        let start = parts[narrowed.bracketed.clone()].first().map_or(0, |part| part.range.sequences.first);
-        let last_source_list =
-            self.store.search_stream(stream, move |index| index.find_last_source_list(start)).await?;
-        let mut search = ClosingSearch::new(parts, narrowed, last_source_list.as_deref(), window, policy);
+        let Some(first) = parts[narrowed.bracketed.clone()].first() else { return Ok(()) };
+        let last_source_list = self.hold_source_list(stream, first, held).await?;
+        let mut search = ClosingSearch::new(parts, narrowed, last_source_list.as_ref(), window, policy);
         while let Some(later) = search.get_next_sequence().map(|first| SequenceRange::new(first, u64::MAX))
             && let Some(block) = self.store.find_first_block(stream, later, |_| true).await?
         {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use cbb_causality::{
-    ClockPolicy, Closing, OverlapCache, PresencePlanner, Statement, StatementKind, Window, estimate_summary_times,
+    ClockPolicy, Closing, OverlapCache, PresencePlanner, Statement, Window, estimate_summary_times,
     list_undated_entries,
 };
 use cbb_evidence::SkippedEntries;
@@ -308,14 +308,8 @@ fn look_up_entries(
     let mut needed = need.sequences.intersect(&held);
     let mut extra_ranges = index.find_anchors(needed.get_ranges())?;
     for range in needed.get_ranges().iter().filter(|_| needs_source_lists) {
-        // The lists of one block can be on both sides of the entry.
-        let last = index.find_last_source_list(range.first)?;
-        let previous = last.as_ref().map(|it| index.find_last_source_list(it.range.sequences.first)).transpose()?;
-        for block in last.into_iter().chain(previous.flatten()) {
-            let records = index.split_block(&block).unwrap_or_else(|| vec![Summary::clone(&block)]);
-            extra_ranges
-                .extend(records.iter().filter(|it| StatementKind::SourceLists.is_in(it)).map(|it| it.range.sequences));
-        }
+        let block = index.find_first_block(*range, |_| true)?;
+        extra_ranges.extend(index.find_source_list_record(range.first, block.map_or(0, |it| it.first.boot))?);
     }
     let get_last = |set: &SequenceSet| set.get_ranges().last().map(|range| range.last);
     if get_last(&need.sequences) > get_last(&held) {
@@ -483,7 +477,7 @@ fn look_up_window(
     let can_be_absent = accepts_seals && !regions.is_empty();
     let closing = if can_be_absent { find_closing(&summaries, &narrowed, false)? } else { Closing::default() };
     let last_source_list = match run.first().filter(|_| can_be_absent) {
-        Some(first) => index.find_last_source_list(first.range.sequences.first)?,
+        Some(first) => index.find_last_source_list(first.range.sequences.first, first.first.boot)?,
         None => None,
     };
     let planner = PresencePlanner {
@@ -598,6 +592,9 @@ fn look_up_window(
         skippable,
         ..search
     };
+    if let Some(first) = bracketed.first().filter(|it| needs_window && is_sealed && is_stored(it)) {
+        index.find_source_list_record(start, first.first.boot)?.into_iter().for_each(|it| search.needed.insert(it));
+    }
     if needs_window {
         let pose_block = planner.neighbours.previous.or(run.iter().copied().find(|it| it.bounds.is_some()));
         add_retained(index, &mut search, start, pose_block.map(|it| it.range.sequences.first))?;

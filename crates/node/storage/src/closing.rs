@@ -1,15 +1,36 @@
 //! Finds the entries after a window up to the watermark that settles it.
 
 use cbb_causality::{ClockPolicy, Closing, ClosingSearch, Narrowed, Window, has_watermark_promise};
-use cbb_format::{SequenceRange, SourceList, Summary, watermark};
+use cbb_format::{SequenceRange, SourceList, Summary, SummaryFlags, watermark};
 
 use crate::{BlockSummary, SearchInterrupt, StreamIndex};
 
+/// Returns whether `summary` can have a source list of `boot` or of a later boot. A list ends with its boot.
+fn has_source_list(summary: &Summary, boot: u32) -> bool {
+    summary.last.boot >= boot && summary.has_type(SourceList::TYPE)
+}
+
 impl StreamIndex<'_> {
-    /// Returns the last block with a source list that starts before `sequence`.
-    pub fn find_last_source_list(&self, sequence: u64) -> Result<Option<BlockSummary>, SearchInterrupt> {
+    /// Returns the last stored block that starts before `sequence` and can have a source list of `boot`.
+    pub fn find_last_source_list(&self, sequence: u64, boot: u32) -> Result<Option<BlockSummary>, SearchInterrupt> {
         let Some(last) = sequence.checked_sub(1) else { return Ok(None) };
-        self.find_last_block(SequenceRange::new(0, last), |summary| summary.has_type(SourceList::TYPE))
+        let block = self.find_last_block(SequenceRange::new(0, last), |summary| has_source_list(summary, boot))?;
+        Ok(block.filter(|block| !block.flags.intersects(SummaryFlags::EXPIRED)))
+    }
+
+    /// Like [`Self::find_last_source_list`], and returns the entries of the record with the list if that is readable.
+    pub fn find_source_list_record(&self, sequence: u64, boot: u32) -> Result<Option<SequenceRange>, SearchInterrupt> {
+        let mut end = sequence;
+        // The first block can have its lists only after `sequence`.
+        while let Some(block) = self.find_last_source_list(end, boot)? {
+            let records = self.split_block(&block).unwrap_or_else(|| vec![Summary::clone(&block)]);
+            let is_earlier_list = |it: &&Summary| it.range.sequences.first < sequence && has_source_list(it, boot);
+            if let Some(record) = records.iter().rfind(is_earlier_list) {
+                return Ok(Some(record.range.sequences));
+            }
+            end = block.range.sequences.first;
+        }
+        Ok(None)
     }
 
     /// Runs a [`ClosingSearch`] from the bracket of `narrowed`, which is for `summaries` of an unforked stream.
@@ -25,7 +46,7 @@ impl StreamIndex<'_> {
         let run = &summaries[narrowed.bracketed.clone()];
         // The archive can have the source list, and is not needed if the run shows the promise itself.
         let last_source_list = match run.first().filter(|_| !run.iter().copied().any(has_watermark_promise)) {
-            Some(first) => self.find_last_source_list(first.range.sequences.first)?,
+            Some(first) => self.find_last_source_list(first.range.sequences.first, first.first.boot)?,
             None => None,
         };
         let mut search = ClosingSearch::new(summaries, narrowed, last_source_list.as_deref(), window, policy);

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::FormatError;
 
-/// The JSON payload of a retained `cbb.sources` entry: the sources for which the following watermarks speak.
+/// The JSON payload of a `cbb.sources` entry: the sources for which the following watermarks speak.
 ///
 /// A boot that has such an entry promises watermarks, and is covered only as far as they reach. The entry therefore
-/// precedes the boot's first event, also if the list is empty. Its header has no `source`.
+/// precedes the boot's first event, also if the list is empty. The entry is not `retained`, because it ends with its boot.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceList {
     pub sources: Vec<SourceDescription>,

@@ -165,7 +165,9 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
     for (segment, summary) in robot.segments.iter().zip(&summaries) {
         let is_in_window = narrowed.sequences.iter().any(|range| range.contains(&summary.range.sequences.first));
         let is_neighbour = [neighbours.previous, neighbours.next].contains(&Some(summary));
-        let is_closing = closing.summaries.contains(summary) || cbb_format::loss::is_declared(summary);
+        let is_closing = closing.summaries.contains(summary)
+            || last_source_list == Some(summary)
+            || cbb_format::loss::is_declared(summary);
         if is_in_window || is_neighbour || is_closing || summary.flags.intersects(SummaryFlags::RETAINED) {
             evidence.segments.push(segment.clone());
         }

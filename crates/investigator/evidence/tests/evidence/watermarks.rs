@@ -22,7 +22,7 @@ impl Robot {
 
     fn record_source_list(&mut self, time_ms: i64, sources: Vec<SourceDescription>) {
         let payload = &SourceList { sources }.encode();
-        self.record(at(time_ms), Input { payload, is_retained: true, ..Input::new(SourceList::TYPE) });
+        self.record(at(time_ms), Input { payload, ..Input::new(SourceList::TYPE) });
     }
 
     /// Records at `time_ms` a watermark at `watermark_ms`, and seals it.

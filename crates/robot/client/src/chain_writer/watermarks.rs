@@ -42,7 +42,7 @@ impl ChainWriter {
 
     fn append_source_list(&mut self, list: SourceList) {
         let payload = &list.encode();
-        self.append_marker(&Event { event_type: SourceList::TYPE, payload, retained: true, ..Event::default() });
+        self.append_marker(&Event { event_type: SourceList::TYPE, payload, ..Event::default() });
         self.source_list = Some(list);
     }
 
