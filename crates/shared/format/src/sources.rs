@@ -29,12 +29,12 @@ pub struct SourceDescription {
     pub time_basis: SourceTimeBasis,
     /// How long before the instant of `time_basis` an event can have happened without a declaration.
     /// `None` states no bound.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub max_transit_ms: Option<u64>,
     #[serde(default)]
     pub guarantee: SourceGuarantee,
     /// The topics whose last messages can be lost unnoticed under [`SourceGuarantee::Delivered`].
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub sporadic_topics: Vec<String>,
 }
 
@@ -127,6 +127,8 @@ mod tests {
         let source = &list.sources[0];
         assert_eq!((source.time_basis, source.guarantee), (SourceTimeBasis::Receipt, SourceGuarantee::Delivered));
         assert_eq!(SourceList::decode(&list.encode()).unwrap(), list);
+        // Nodes send descriptions to each other in this encoding, which cannot omit a field.
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&list).unwrap()), Ok(list));
     }
 
     #[test]
