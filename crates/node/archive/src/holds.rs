@@ -34,14 +34,6 @@ impl Context {
             let find = move |index: &StreamIndex<'_>| index.find_proven_ranges(Timestamp::MIN, time);
             self.store.search_stream(&stream, find).await?.iter().for_each(|it| held.payloads.insert(it.sequences));
         }
-        // A boot that outlasts the retention period still needs its source list.
-        let cutoff = plan.get_earliest_cutoff();
-        let is_unexpired = move |summary: &Summary| summary.received_at >= cutoff;
-        if cutoff > Timestamp::MIN
-            && let Some(block) = self.store.find_first_block(&stream, SequenceRange::ALL, is_unexpired).await?
-        {
-            self.hold_source_list(&stream, &block, &mut held).await?;
-        }
         // If lost entries return, their proofs run through the next record to the end of its leaf.
         let losses = plan.losses.get(&stream.chain).cloned().unwrap_or_default();
         for hole in losses.subtract(&status.ranges.iter().map(|range| range.sequences).collect()).get_ranges() {
@@ -150,6 +142,22 @@ impl Context {
         if let Some(block) = self.store.find_first_block(stream, later, has_pose).await? {
             let records = self.read_overlap(stream, &block, later).await?;
             records.into_iter().find(has_pose).inspect(|record| held.headers.insert(record.range.sequences));
+        }
+        Ok(())
+    }
+
+    /// Adds the source list of the first entries that were received from `cutoff` on. Their boot can outlast the retention period.
+    pub async fn hold_unexpired_source_list(
+        &self,
+        stream: &StreamKey,
+        cutoff: Timestamp,
+        held: &mut HeldEntries,
+    ) -> Result<(), ArchiveError> {
+        let is_unexpired = move |summary: &Summary| summary.received_at >= cutoff;
+        if cutoff > Timestamp::MIN
+            && let Some(block) = self.store.find_first_block(stream, SequenceRange::ALL, is_unexpired).await?
+        {
+            self.hold_source_list(stream, &block, held).await?;
         }
         Ok(())
     }

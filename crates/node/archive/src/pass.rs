@@ -135,6 +135,7 @@ impl Context {
         let cutoffs = expiry.get_ranges().iter().filter(|it| it.types.is_all()).map(|it| it.received_before);
         let (cutoff, mut held) =
             (cutoffs.max().unwrap_or(Timestamp::MIN), self.find_held_entries(plan, &status).await?);
+        self.hold_unexpired_source_list(&stream, cutoff, &mut held).await?;
         if let Some(sequences) = plan.kept_headers.get(&stream.chain) {
             sequences.get_ranges().iter().for_each(|range| held.headers.insert(*range));
         }
