@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use cbb_causality::{ClockPolicy, Interval, Window};
-use cbb_format::{Name, SequenceRange, SequenceSet, StreamClass, StreamKey};
+use cbb_causality::{ClockPolicy, EventDelay, Interval, Window};
+use cbb_format::{EntryDelay, Name, SequenceRange, SequenceSet, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, TrafficClass};
 use futures::{StreamExt, TryStreamExt};
@@ -51,7 +51,9 @@ impl StreamCount {
     fn add_block(&mut self, candidates: Candidates, counter: &Counter, is_unique: bool) -> Result<(), ServiceError> {
         let mut matches = Vec::new();
         let expiry = candidates.visit_matches(&mut self.field_tally, |entry, interval| {
-            let interval = interval.add_delay(entry.header.flags.delay);
+            // Only an evaluation shows how far a late event reaches back.
+            let delay = entry.header.flags.delay;
+            let interval = interval.add_delay(EventDelay { is_bounded: delay != EntryDelay::MAX, ..delay.into() });
             matches.push((entry.header.sequence, Name::from(entry.event_type), Name::from(entry.zone), interval));
         })?;
         self.expiry = self.expiry.max(expiry);

@@ -22,6 +22,7 @@ mod tiers;
 mod unreadable;
 mod unreadable_answers;
 mod versions;
+mod watermarks;
 
 use std::path::{Path, PathBuf};
 
