@@ -1,4 +1,4 @@
-# Witnessed history that is rewritten and logged again verifies
+# Witnessed history that was rewritten and logged again verified
 
 **Found by.** A comparison of the documents' promises, by a model. The README said that such a history fails, and the threat
 model accepted the vectors `resigned-and-logged-late` and `resigned-as-late-upload`.
@@ -6,7 +6,9 @@ model accepted the vectors `resigned-and-logged-late` and `resigned-as-late-uplo
 **Cause.** The log is append-only, but not free of duplicates. An operator with the robot's key can append leaves for a rewritten
 chain, have them cosigned, and export only those.
 
-**Tried.** Requiring a link to the robot's head in a tree that was witnessed within a minute after the window. Three honest
+## No rule on the bundle can fix it
+
+We tried requiring a link to the robot's head in a tree that was witnessed within a minute after the window. Three honest
 exports from b6ae856, on three nodes with one witness and one robot, show whether such a tree exists:
 
 | During the 70 s after the window | Trees in that minute | First witnessed after | Labels |
@@ -15,21 +17,56 @@ exports from b6ae856, on three nodes with one witness and one robot, show whethe
 | The robot was offline, and the witness ran | 0 | 73 s | `late_roster`, `late_witness` |
 | The robot uploaded, and the witness was down | 30 | 71 s | `late_roster`, `late_witness` |
 
-The rule would reject the last two, and every window from before a witness was added. So it is not in the verifiers.
+A verifier must accept the third export, and a forger builds the same thing. The true entries are earlier in the log, but a bundle has
+those only as the opaque hashes of an inclusion path. So the witness must read the leaves. The options below were compared on paper, except where there are numbers.
 
-**Why no rule on the bundle can fix it.** A verifier must accept the third export. A forger builds the same thing: it appends
-the trees and the roster that a cluster with the rewritten chain would have logged, with their old times, and has them cosigned now.
-The true entries are earlier in the log, but a bundle has those only as the opaque hashes of an inclusion path. That holds whatever
-a tree or a roster contains, heads included, and the forger can also write bundle version 2, which must stay verifiable. Only the
-witness knows that it was up, and it never sees a leaf.
+## What the witness keeps
 
-**Not done.** A roster could commit to what each robot has logged. A forger would then need a late roster too, so the label
-`late_witness` alone would become harmless. That rejects `resigned-as-late-upload` as it stands, but not the same forgery
-with a late roster, and needs new formats of the tree, the round and the proofs. Rejecting the forgery needs a witness that
-sees the leaves and refuses a second hash for a sequence.
+| Option | Outcome |
+|---|---|
+| Refuse a checkpoint with an overlapping leaf | Resent segments, forks and lost trees overlap honestly, and would stop the log |
+| Only each chain's logged ranges | A few megabytes. But after a restore or a lost tree the cluster has no proof of the first leaf, so honest exports fail for good |
+| Also each leaf's last hash | The relogged leaves end elsewhere, and their seals and receipts would be unbound |
+| Every first leaf, which it supplies in a signed statement | Chosen. 101 B per leaf, or 26 GB a day for 6,000 robots. The old files can be deleted, which falls back to the second option |
 
-**What holds.** The forgery is always labelled `late_witness` if it is logged over a minute after the window. A bundle without that
-label has what the witnesses saw by then. The README, the expert's guide and the threat model now all say so.
+Keeping whole leaves also made reading idempotent: a leaf that equals the stored one is still the first. So the witness stores no verdicts, and a new leader or
+a restored log simply sends entries again. Statements name entries by hash for the same reason. One signature for each entry was simpler than a tree of
+verdicts, and discloses nothing about other sites in a bundle.
 
-**Test.** `labels_the_forgeries_that_cannot_be_rejected`, and `known_issue_rewritten_history_that_is_logged_again_verifies`, which is
-expected to fail.
+CPU time with `reading_benchmark` (10 minutes of log, dev profile, three runs): 6.6 to 6.9 µs per new leaf, cosignatures and syncs included, and
+47 to 54 µs per leaf that is logged again. Nothing was tuned.
+
+## Where the cluster keeps the statements
+
+A history of their own would have needed a control command, and a search after a restore. Inside the records of cosignatures they survive
+with those. The cost is that a record waits for them, at most 2 s and not during a catch-up, and that an idle log grows by a round to record late ones.
+
+The first design waited for an unavailable tree. One cut-off warehouse would then have stopped every site's exports. After 8 s the tree stays unread, and an
+export has its ranges logged again. An operator can use that to withhold a tree, so later statements carry the time of the last gap, and the verifier labels windows from before it.
+
+The boundary of unchecked history was first the witness's position at its first reading. An operator could then have delayed that until after the crash.
+It is now fixed by the first cosignature of a reading witness.
+
+## Overlap was not enough
+
+The first design rejected only a second leaf for a sequence. Three forgeries need none:
+
+| Forgery | Fix |
+|---|---|
+| One new leaf after the rewritten entries, since its hash commits to them | Every sequence of a run needs its own first leaf, and so do the last seal and the receipts |
+| The window recorded again at unused sequences | The log gives each leaf's latest beacon. The witness states the latest at a lower sequence, which bounds a run's start |
+| A new seal that says that the robot has long been in another zone | The witness would need zones and poses to refute it. Instead a seal from over a minute after the window cannot stand for entries, and the exporter adds those |
+
+The last one makes exports of an area larger after an outage. Receipts cannot replace the beacons: an honest backlog is also received after the window.
+Still open, and labelled: a robot that logged no beacon since the window's start, and entries on another chain of the robot.
+
+## Rosters
+
+Accepting only the first roster after the window needs no parsing, but rejects a backdated enrolment. Requiring each roster to extend the last rejects every export after a
+restore that lost a robot. So the witness keeps facts with periods, and states the periods that a roster contradicts. The exporter then calls its registry unconfirmed, and
+the verifier names the robots. A change may reach back 10 s, since its time is taken before its commit.
+
+## Tests
+
+`crates/node/witness/tests/first_version` logs the published vectors again with a real witness. `plain_key_of_the_same_witness_accepts_the_forgeries` shows that only the
+statements reject them. `transparency/leaf_reading.rs` has the upgrade, a restore and late seals on a cluster.

@@ -107,10 +107,10 @@ only if it is up to date and has the caller's epoch. Third, only the loss of a s
 
 A loss is so noticed only by an export, and the range's witness time is that of this export.
 
-## Left open
+## Duplicates
 
-The log is append-only but not free of duplicates, so an operator can log a rewritten chain late. Verifiers label that. Refuting it
-needs the leaves of the shard trees, which no command prints yet.
+The log is append-only but not free of duplicates, so an operator can log a rewritten chain late. A witness that reads the leaves
+refutes that (`rewritten-history-logged-again.md`).
 
 ## A delayed request is no rollback
 

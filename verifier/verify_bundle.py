@@ -1545,13 +1545,20 @@ def find_cause(robot: Robot, chain: bytes, first: int, last: int, default: str) 
             is_inside = cause.first_sequence <= first and last <= cause.last_sequence
             if cause.chain == chain and is_inside and find_fork_sequence(robot, chain) is None:
                 return cause.reason
-    causes = ("recorder_loss", "replicas_unavailable", "expired", "gap", "time_unknown")
+    causes = (
+        "recorder_loss",
+        "replicas_unavailable",
+        "expired",
+        "gap",
+        "time_unknown",
+        "other_site",
+    )
     return next((reason for reason in causes if reason in reasons), default)
 
 
 REASONS = (
     *("not_sealed", "backlog_pending", "gap", "fork", "overflow", "unclean_restart"),
-    *("replicas_unavailable", "recorder_loss", "expired", "time_unknown"),
+    *("replicas_unavailable", "recorder_loss", "expired", "time_unknown", "other_site"),
 )
 
 
@@ -2648,22 +2655,25 @@ def check_listing(
 # ---- Bundle format, 6: transparency log ----------------------------------------------------------
 
 LOG_KEY_TYPE, WITNESS_KEY_TYPE = b"\x01", b"\x04"
+READER_SUFFIX = ":reads-leaves"
 
 
 class NoteKey(NamedTuple):
     name: str
     key_id: bytes
     public_key: bytes
+    reads_leaves: bool
 
 
 def parse_note_key(text: str, key_type: bytes) -> NoteKey:
     require(text.count("+") >= 2, f"key {text!r} is not NAME+ID+KEY")
     name, hex_id, encoded = text.split("+", 2)
-    typed_key = decode_base64(encoded)
+    reads_leaves = key_type == WITNESS_KEY_TYPE and encoded.endswith(READER_SUFFIX)
+    typed_key = decode_base64(encoded.removesuffix(READER_SUFFIX) if reads_leaves else encoded)
     key_id = hash_bytes(name.encode(), b"\n", typed_key)[:4]
     require(typed_key[:-32] == key_type, f"key {text!r} has the wrong type or length")
     require(key_id.hex() == hex_id, f"key {text!r} has the wrong id")
-    return NoteKey(name, key_id, typed_key[1:])
+    return NoteKey(name, key_id, typed_key[1:], reads_leaves)
 
 
 def parse_trust_root(encoded: bytes) -> TrustRoot:
@@ -2681,6 +2691,13 @@ class Checkpoint(NamedTuple):
     size: int
     root: bytes
     witness_time: int | None  # None if it is not witnessed.
+    origin: str
+    cosigners: dict[str, int]  # The time of each.
+
+
+def find_witness_time(times: Iterable[int], policy: LogPolicy) -> int | None:
+    ordered, count = sorted(times), max(policy.witness_threshold, 1)
+    return ordered[count - 1] if len(ordered) >= count else None
 
 
 def verify_checkpoint(note: str, policy: LogPolicy) -> Checkpoint:
@@ -2712,14 +2729,14 @@ def verify_checkpoint(note: str, policy: LogPolicy) -> Checkpoint:
             is_valid = is_valid_signature(key.public_key, value[8:], message)
             require(is_valid, f"the cosignature of {key.name!r} on checkpoint {size} is invalid")
             witness_times[key.name] = min(witness_times.get(key.name, MAX), (seconds + 1) * 10**9)
-    times, count = sorted(witness_times.values()), max(policy.witness_threshold, 1)
-    witness_time = times[count - 1] if len(times) >= count else None
-    return Checkpoint(int(size), decode_base64(root), witness_time)
+    witness_time = find_witness_time(witness_times.values(), policy)
+    return Checkpoint(int(size), decode_base64(root), witness_time, origin, witness_times)
 
 
-def check_inclusion(reader: Reader, data: bytes, tree_size: int, root: bytes) -> None:
-    """Read an index and a path, and verify them for `data` by RFC 9162, section 2.1.3.2."""
-    index, last_index = reader.read_varint(tree_size - 1), tree_size - 1
+def check_inclusion(reader: Reader, data: bytes, tree_size: int, root: bytes) -> int:
+    """Read and return an index, and verify its path for `data` by RFC 9162, section 2.1.3.2."""
+    leaf_index = reader.read_varint(tree_size - 1)
+    index, last_index = leaf_index, tree_size - 1
     node = hash_bytes(b"\x00", data)
     for sibling in reader.read_list(reader.read_hash):
         require(last_index > 0, "an inclusion proof is too long")
@@ -2731,6 +2748,18 @@ def check_inclusion(reader: Reader, data: bytes, tree_size: int, root: bytes) ->
             node = hash_bytes(b"\x01", node, sibling)
         index, last_index = index // 2, last_index // 2
     require(last_index == 0 and node == root, f"an inclusion proof misses root {root.hex()}")
+    return leaf_index
+
+
+class LogEntry(NamedTuple):
+    checkpoint: Checkpoint
+    log_index: int
+    hash: bytes
+
+
+def read_log_entry(reader: Reader, data: bytes, checkpoint: Checkpoint) -> LogEntry:
+    log_index = check_inclusion(reader, data, checkpoint.size, checkpoint.root)
+    return LogEntry(checkpoint, log_index, hash_bytes(b"\x00", data))
 
 
 class Leaf(NamedTuple):
@@ -2756,53 +2785,165 @@ class LoggedRoster(NamedTuple):
     roster: Roster
     time: int
     witness_time: int | None
+    entry: LogEntry
 
 
-def read_shard_leaves(reader: Reader, checkpoint: Checkpoint) -> Iterator[Leaf]:
+class FirstRange(NamedTuple):
+    first: int
+    last: int
+    min_time_s: int
+
+
+class FirstLeaf(NamedTuple):
+    leaf: Leaf
+    ranges: list[FirstRange]
+    unchecked_before: int
+
+    def find_range(self, sequence: int) -> FirstRange | None:
+        return next((r for r in self.ranges if r.first <= sequence <= r.last), None)
+
+
+@dataclass
+class WitnessView:
+    """What one witness that reads the leaves has stated. The keys are hashes of log entries."""
+
+    key: NoteKey
+    baseline: dict[str, int] = field(default_factory=dict)
+    trees: dict[bytes, tuple[int, list[int | None]]] = field(default_factory=dict)
+    rosters: dict[bytes, tuple[int, list[tuple[str, Interval]]]] = field(default_factory=dict)
+    seal_times: dict[bytes, int] = field(default_factory=dict)  # By the seal's digest.
+    supplied_times: dict[Leaf, int] = field(default_factory=dict)
+    leaves: dict[tuple[bytes, int], list[FirstLeaf]] = field(default_factory=dict)
+
+    def is_before_baseline(self, entry: LogEntry) -> bool:
+        size = self.baseline.get(entry.checkpoint.origin, 0)
+        return self.key.name in entry.checkpoint.cosigners and entry.log_index < size
+
+    def add_first_leaf(self, first: FirstLeaf) -> None:
+        self.leaves.setdefault((first.leaf.chain, first.leaf.entry_class), []).append(first)
+
+    def add_seal_time(self, leaf: Leaf, time: int) -> None:
+        self.seal_times[leaf.seal_digest] = min(time, self.seal_times.get(leaf.seal_digest, MAX))
+
+    def add_proven_leaf(self, leaf: Leaf, entry: LogEntry, leaf_index: int) -> None:
+        self.add_seal_time(leaf, entry.checkpoint.cosigners.get(self.key.name, MAX))
+        unchecked_before, min_time_s = MAX, 0 if self.is_before_baseline(entry) else None
+        if entry.hash in self.trees:
+            unchecked_before, times = self.trees[entry.hash]
+            min_time_s = times[leaf_index] if leaf_index < len(times) else None
+        if min_time_s is not None:
+            whole = FirstRange(leaf.first_sequence, leaf.last_sequence, min_time_s)
+            self.add_first_leaf(FirstLeaf(leaf, [whole], unchecked_before))
+
+
+def read_leaf(reader: Reader, witness_time: int | None) -> Leaf:
+    return Leaf(
+        chain=reader.read_hash(),
+        first_sequence=reader.read_varint(),
+        last_sequence=reader.read_varint(),
+        last_hash=reader.read_hash(),
+        seal_digest=reader.read_hash(),
+        entry_class=reader.read_byte(UNSEALED),
+        first_received=reader.read_zigzag(),
+        last_received=reader.read_zigzag(),
+        witness_time=witness_time,
+    )
+
+
+def read_shard_leaves(
+    reader: Reader, checkpoint: Checkpoint
+) -> Iterator[tuple[Leaf, LogEntry, int]]:
     shard, time = reader.read_varint(2**32 - 1), reader.read_zigzag()
     leaf_count, root = reader.read_varint(), reader.read_hash()
     data = struct.pack("<BIqQ32s", 2, shard, time, leaf_count, root)
-    check_inclusion(reader, data, checkpoint.size, checkpoint.root)
+    entry = read_log_entry(reader, data, checkpoint)
     for _ in range(reader.read_varint()):
-        leaf = Leaf(
-            chain=reader.read_hash(),
-            first_sequence=reader.read_varint(),
-            last_sequence=reader.read_varint(),
-            last_hash=reader.read_hash(),
-            seal_digest=reader.read_hash(),
-            entry_class=reader.read_byte(UNSEALED),
-            first_received=reader.read_zigzag(),
-            last_received=reader.read_zigzag(),
-            witness_time=checkpoint.witness_time,
-        )
-        check_inclusion(reader, struct.pack("<B32sQQ32s32sBqq", 1, *leaf[:-1]), leaf_count, root)
-        yield leaf
+        leaf = read_leaf(reader, checkpoint.witness_time)
+        data = struct.pack("<B32sQQ32s32sBqq", 1, *leaf[:-1])
+        yield leaf, entry, check_inclusion(reader, data, leaf_count, root)
 
 
 def read_roster(reader: Reader, checkpoint: Checkpoint) -> LoggedRoster:
     site, registry_version = reader.read_varint(2**32 - 1), reader.read_varint()
     time, content = reader.read_zigzag(), reader.read_blob()
     data = struct.pack("<BIQq32s", 5, site, registry_version, time, hash_bytes(content))
-    check_inclusion(reader, data, checkpoint.size, checkpoint.root)
+    entry = read_log_entry(reader, data, checkpoint)
     roster = parse_json(Roster, decompress_block(content))
-    return LoggedRoster(roster, time, checkpoint.witness_time)
+    return LoggedRoster(roster, time, checkpoint.witness_time, entry)
 
 
-def verify_proofs(section: Section, policy: LogPolicy) -> tuple[list[Leaf], list[LoggedRoster]]:
-    """Return the leaves and rosters, each proven to be in a checkpoint that the log signed."""
+def read_statement(reader: Reader, views: list[WitnessView], fleet: bytes) -> None:
+    """Read one statement, and add it to the view of its witness if that is trusted."""
+
+    def read_text() -> str:
+        return decode_text(reader.read_blob())
+
+    key_id, start = reader.read_bytes(4), reader.offset
+    untrusted_view = WitnessView(NoteKey("", b"", b"", reads_leaves=False))
+    view = next((view for view in views if view.key.key_id == key_id), untrusted_view)
+    number, time, kind = reader.read_varint, reader.read_zigzag, reader.read_varint(4)
+    if kind == 0:
+        view.baseline |= reader.read_list(lambda: (read_text(), number()))
+    elif kind == 1:
+        entry_hash, unchecked_before = reader.read_hash(), time()
+        times = reader.read_list(lambda: reader.read_option(lambda: number(2**32 - 1)))
+        view.trees.setdefault(entry_hash, (unchecked_before, times))
+    elif kind == 2:
+        leaf = read_leaf(reader, None)
+        ranges = reader.read_list(lambda: FirstRange(number(), number(), number(2**32 - 1)))
+        view.supplied_times[leaf] = saturate_time((time() + 1) * 10**9)
+        view.add_seal_time(leaf, view.supplied_times[leaf])
+        view.add_first_leaf(FirstLeaf(leaf, ranges, time()))
+    elif kind == 3:
+        entry_hash, unchecked_before = reader.read_hash(), time()
+        conflicts = reader.read_list(lambda: (read_text(), Interval(time(), time())))
+        view.rosters.setdefault(entry_hash, (unchecked_before, conflicts))
+    else:
+        reader.read_hash()
+    context = f"cbb witness statement v1\0cbb/{fleet.hex()}\0".encode()
+    message, signature = context + reader.data[start : reader.offset], reader.read_blob()
+    require(
+        view is untrusted_view or is_valid_signature(view.key.public_key, signature, message),
+        f"a statement of witness {view.key.name!r} has an invalid signature",
+    )
+
+
+class LogProofs(NamedTuple):
+    leaves: list[Leaf]
+    rosters: list[LoggedRoster]
+    views: list[WitnessView]
+    cosigners: list[NoteKey]
+
+
+def verify_proofs(section: Section, policy: LogPolicy, fleet: bytes) -> LogProofs:
+    """Return the leaves and rosters, each in a checkpoint of the log or supplied by a witness."""
     reader = Reader(decompress_block(section.body))
-    leaves: list[Leaf] = []
+    proven: list[tuple[Leaf, LogEntry, int]] = []
     rosters = []
     for _ in range(reader.read_varint()):
         checkpoint = verify_checkpoint(decode_text(reader.read_blob()), policy)
         # RFC 3161 timestamps are never required, so they and the references to them are skipped.
         reader.read_option(lambda: (reader.read_varint(), reader.read_list(reader.read_hash)))
         for _ in range(reader.read_varint()):
-            leaves += read_shard_leaves(reader, checkpoint)
+            proven += read_shard_leaves(reader, checkpoint)
         rosters += [read_roster(reader, checkpoint) for _ in range(reader.read_varint())]
     reader.read_list(lambda: (decode_text(reader.read_blob()), reader.read_blob()))
+    keys = [parse_note_key(text, WITNESS_KEY_TYPE) for text in policy.witnesses]
+    views = [WitnessView(key) for key in keys if key.reads_leaves]
+    if not reader.is_at_end():
+        statements = reader.read_list(lambda: read_statement(reader, views, fleet))
+        require(statements, "the log proofs section has trailing bytes")
     reader.require_end("the log proofs section")
-    return leaves, rosters
+    for view in views:
+        for leaf, entry, leaf_index in proven:
+            view.add_proven_leaf(leaf, entry, leaf_index)
+    leaves = [leaf for leaf, _, _ in proven]
+    for leaf in {leaf for view in views for leaf in view.supplied_times}:
+        times = (view.supplied_times[leaf] for view in views if leaf in view.supplied_times)
+        leaves.append(leaf._replace(witness_time=find_witness_time(times, policy)))
+    entries = [entry for _, entry, _ in proven] + [roster.entry for roster in rosters]
+    names = {name for entry in entries for name in entry.checkpoint.cosigners}
+    return LogProofs(leaves, rosters, views, [key for key in keys if key.name in names])
 
 
 def check_leaves(robot: Robot, leaves: list[Leaf]) -> None:
@@ -2903,6 +3044,11 @@ class Range:
         return max(map(min, times)) if all(times) else None
 
 
+def get_min_receipt(entry: Entry, leaf: Leaf) -> int:
+    is_estimated = entry.time_basis == "estimated" and not entry.is_widened
+    return leaf.first_received if is_estimated else leaf.last_received
+
+
 def match_run(robot: Robot, run: Run, leaves: list[Leaf], header: Header) -> Range:
     first_sequence = min(segment.entries[0].sequence for segment in run.segments)
     last_sequence = run.segments[0].entries[-1].sequence
@@ -2920,10 +3066,7 @@ def match_run(robot: Robot, run: Run, leaves: list[Leaf], header: Header) -> Ran
     run_range.is_late |= is_run_late(robot, run, matching, meeting, header)
     for entry, time in (receipt for segment in run.segments for receipt in segment.get_receipts()):
         candidates = [c for c in matching if c.first_sequence <= entry.sequence <= c.last_sequence]
-        if entry.time_basis == "estimated" and not entry.is_widened:
-            meeting = [leaf for leaf in candidates if leaf.first_received <= time]
-        else:
-            meeting = [leaf for leaf in candidates if leaf.last_received <= time]
+        meeting = [leaf for leaf in candidates if get_min_receipt(entry, leaf) <= time]
         run_range.add_requirement("a receipt", candidates, meeting)
     return run_range
 
@@ -3008,11 +3151,147 @@ def check_maps(logged: LoggedRoster, header: Header) -> bool:
     return True
 
 
+# What one witness shows about one robot, from the strongest to the weakest.
+FIRST, UNCHECKED_HISTORY, OVERLAPPING, UNCONFIRMED = range(4)
+
+
+def judge_leaf(first: FirstLeaf, header: Header) -> int:
+    return FIRST if header.selection.start >= first.unchecked_before else UNCHECKED_HISTORY
+
+
+def judge_fork(robot: Robot, chain: bytes) -> int:
+    is_reported = any(d.reason == "fork" and d.chain == chain for d in robot.record.defects)
+    is_incomplete = any(span.reason == "fork" for span in robot.missing_spans)
+    return OVERLAPPING if is_reported and is_incomplete else UNCONFIRMED
+
+
+def list_run_entries(run: Run) -> list[Entry]:
+    return sorted((e for segment in run.segments for e in segment.entries), key=Entry.get_id)
+
+
+def is_leaf_of_run(leaf: Leaf, run: Run) -> bool:
+    first_sequence = min(segment.entries[0].sequence for segment in run.segments)
+    return leaf.get_last_id() in run.commitments and leaf.last_sequence >= first_sequence
+
+
+def agrees_with_first_leaves(run: Run, matched: list[FirstLeaf]) -> bool:
+    """Return whether the start, the last seal and the receipts of `run` fit the first leaves."""
+
+    def is_allowed(sequence: int, is_allowed_by: Callable[[Leaf], bool]) -> bool:
+        leaves = [first.leaf for first in matched if first.find_range(sequence)]
+        return not leaves or any(map(is_allowed_by, leaves))
+
+    def binds_end(leaf: Leaf) -> bool:
+        return not is_leaf_of_run(leaf, run) or all(map(leaf.binds_seal, run.get_end_seals()))
+
+    def is_receipt_allowed(entry: Entry, time: int) -> bool:
+        return is_allowed(entry.sequence, lambda leaf: get_min_receipt(entry, leaf) <= time)
+
+    entries = list_run_entries(run)
+    ranges = [first.find_range(entries[0].sequence) for first in matched]
+    min_time_s = min((r.min_time_s for r in ranges if r), default=0)
+    return (
+        (min_time_s == 0 or entries[0].time.latest >= min_time_s * 10**9)
+        and is_allowed(entries[-1].sequence, binds_end)
+        and all(is_receipt_allowed(*r) for segment in run.segments for r in segment.get_receipts())
+    )
+
+
+def judge_stream(robot: Robot, runs: list[Run], leaves: list[FirstLeaf], header: Header) -> int:
+    """Judge the `runs` of one chain and class by the `leaves` that a witness confirms for those."""
+    chain = runs[0].segments[0].entries[0].chain
+    matched = [first for first in leaves if any(is_leaf_of_run(first.leaf, run) for run in runs)]
+    if not all(agrees_with_first_leaves(run, matched) for run in runs):
+        return judge_fork(robot, chain)
+    held = sorted({entry.sequence for run in runs for entry in list_run_entries(run)})
+    # Two sequences have the same offset from their index exactly if no hole lies between them.
+    offsets = {sequence: sequence - index for index, sequence in enumerate(held)}
+
+    def list_sequences(first: FirstLeaf) -> Iterator[int]:
+        for low, high, _ in first.ranges:
+            yield from held[bisect.bisect_left(held, low) : bisect.bisect_right(held, high)]
+
+    unproven = set(held)
+    for first in matched:
+        end_offset = offsets[first.leaf.last_sequence]
+        unproven -= {s for s in list_sequences(first) if offsets[s] == end_offset}
+    if not unproven:
+        return max(judge_leaf(first, header) for first in matched)
+    for first in leaves:
+        if first.leaf.last_sequence not in offsets:
+            unproven -= set(list_sequences(first))
+    return OVERLAPPING if not unproven and robot.missing_spans else judge_fork(robot, chain)
+
+
+def judge_robot(robot: Robot, runs: list[Run], view: WitnessView, header: Header) -> int:
+    verdicts = []
+    for seal in robot.get_standalone_seals():
+        leaves = view.leaves.get((seal.chain, SEALED), [])
+        binding = [f for f in leaves if f.leaf.binds_seal(seal) and f.find_range(seal.sequence)]
+        time = view.seal_times.get(hash_bytes(seal.message), MAX)
+        if not robot.missing_spans and time > min(header.selection.end + LATE_WITNESS_NS, MAX - 1):
+            binding = [first for first in binding if first.unchecked_before == MAX]
+        default = judge_fork(robot, seal.chain)
+        verdicts.append(min((judge_leaf(first, header) for first in binding), default=default))
+    streams = defaultdict(list)
+    for run in runs:
+        streams[run.segments[0].entries[0].chain, run.segments[0].stated_class].append(run)
+    verdicts += [judge_stream(robot, r, view.leaves.get(s, []), header) for s, r in streams.items()]
+    return max(verdicts)
+
+
+def judge_rosters(
+    rosters: list[LoggedRoster], view: WitnessView, header: Header
+) -> Iterator[tuple[list[str], bool]]:
+    """Yield the contradicted robots of each acceptable roster, and whether it is unchecked."""
+    selection = header.selection
+    for logged in rosters:
+        if logged.entry.hash in view.rosters or view.is_before_baseline(logged.entry):
+            unchecked_before, conflicts = view.rosters.get(logged.entry.hash, (MAX, []))
+            window = selection.window
+            names = {name for name, span in conflicts if not window.intersect(span).is_empty()}
+            names &= {"", *(selection.robots or names)}
+            if not (names and header.is_registry_confirmed):
+                yield sorted(names), selection.start < unchecked_before
+
+
+@dataclass
+class FirstVersion:
+    """What the witnesses that read the leaves confirm."""
+
+    robots: dict[int, list[str]] = field(default_factory=lambda: defaultdict(list))  # By verdict.
+    contradicted: list[str] = field(default_factory=list)
+    is_roster_unchecked: bool = False
+
+
+def check_first_version(
+    views: list[WitnessView],
+    robots: list[Robot],
+    rosters: list[LoggedRoster],
+    header: Header,
+    policy: LogPolicy,
+) -> FirstVersion:
+    status, count = FirstVersion(), min(len(views), policy.witness_threshold)
+    message = f"is not confirmed as the first version that was logged, by {count} trusted witnesses"
+    for robot in robots if count else []:
+        runs = form_runs(robot.segments) if robot.is_accountable else []
+        if runs or robot.get_standalone_seals():
+            verdict = sorted(judge_robot(robot, runs, view, header) for view in views)[count - 1]
+            require(verdict != UNCONFIRMED, f"the history of robot {robot.record.name!r} {message}")
+            status.robots[verdict].append(robot.record.name)
+    if count and not header.path:
+        best = (min(judge_rosters(rosters, view, header), default=None) for view in views)
+        verdicts = sorted(filter(None, best))
+        require(len(verdicts) >= count, f"the list of the site's robots {message}")
+        status.contradicted, status.is_roster_unchecked = verdicts[count - 1]
+    return status
+
+
 def check_log(
     section: Section, robots: list[Robot], header: Header, export: Export, policy: LogPolicy
-) -> tuple[list[Range], int | None, bool]:
-    """Return the ranges, when a recent roster was first witnessed, and if that binds the maps."""
-    leaves, rosters = verify_proofs(section, policy)
+) -> tuple[list[Range], int | None, bool, FirstVersion, list[NoteKey]]:
+    """Return the last fields of the `Report`."""
+    leaves, rosters, views, cosigners = verify_proofs(section, policy, header.fleet)
     leaves_by_chain = defaultdict(list)
     for leaf in leaves:
         leaves_by_chain[leaf.chain].append(leaf)
@@ -3035,9 +3314,9 @@ def check_log(
             require(entry_range.get_witness_time() is not None, f"{message} {entry_range}")
         require(recent or header.path, f"{message} a recent roster of the site")
     first = min(recent, key=lambda r: r.witness_time or MAX, default=None)
-    return (
-        (ranges, first.witness_time, check_maps(first, header)) if first else (ranges, None, False)
-    )
+    roster_status = (first.witness_time, check_maps(first, header)) if first else (None, False)
+    first_version = check_first_version(views, robots, recent, header, policy)
+    return ranges, *roster_status, first_version, cosigners
 
 
 # ---- The whole procedure, and its report ---------------------------------------------------------
@@ -3053,6 +3332,8 @@ class Report:
     ranges: list[Range]
     roster_witness_time: int | None
     is_map_witnessed: bool
+    first_version: FirstVersion
+    cosigners: list[NoteKey]
 
     def get_class(self, robot_name: str, entry: Entry) -> int:
         """Return the class of `entry`, taking the robot's `not_sealed` defects into account."""
@@ -3126,6 +3407,7 @@ def build_json_report(report: Report) -> dict[str, Any]:
             for span, reason in sorted(robot.missing_spans, key=get_span_order)
         ],
         "roster_witnessed_at": report.roster_witness_time,
+        "witnesses": [{"name": k.name, "reads_leaves": k.reads_leaves} for k in report.cosigners],
         **{
             heading: [{"code": s.code, "text": s.text} for s in statements if s.heading == heading]
             for heading in HEADINGS
@@ -3333,9 +3615,41 @@ def describe_ranges(ranges: list[Range]) -> Iterator[Statement]:
         ),
     ):
         if names := sorted({r.robot_name for r in selected}):
-            text += f": {format_count(len(selected), 'range')} of {', '.join(names[:5])}"
-            text += f" and {len(names) - 5} more." if names[5:] else "."
+            text += f": {format_count(len(selected), 'range')} of {format_names(names)}."
             yield Statement("unwitnessed", code, text)
+
+
+def format_names(names: list[str]) -> str:
+    return ", ".join(names[:5]) + (f" and {len(names) - 5} more" if names[5:] else "")
+
+
+def describe_first_version(status: FirstVersion) -> Iterator[Statement]:
+    text = "Robots whose entries and seals are the first version in the log, by witnesses that "
+    text += "read its leaves"
+    yield from state_count("proven", "first_version", len(status.robots[FIRST]), text)
+    if status.is_roster_unchecked:
+        text = "The witnesses have not read all lists of the site's robots since the start of the "
+        yield Statement("unwitnessed", "unchecked_roster", text + "window.")
+    for code, names, text in (
+        (
+            "unchecked_history",
+            status.robots[UNCHECKED_HISTORY],
+            "Another version can have been logged before the witnesses read the leaves, or in a "
+            "part that they could not read",
+        ),
+        (
+            "overlapping",
+            status.robots[OVERLAPPING],
+            "Incomplete, and with entries that can differ from those that the witnesses read first",
+        ),
+        (
+            "contradicted_roster",
+            [name or "the site" for name in status.contradicted],
+            "Left out or changed for this window since an earlier list of the site's robots",
+        ),
+    ):
+        if names:
+            yield Statement("unwitnessed", code, f"{text}: {format_names(names)}.")
 
 
 def list_statements(report: Report) -> list[Statement]:
@@ -3346,7 +3660,8 @@ def list_statements(report: Report) -> list[Statement]:
     else:
         statements += describe_coverage(report)
         statements += describe_roster(report.roster_witness_time, report.header.selection.end)
-    return [*statements, *describe_ranges(report.ranges)]
+    statements += describe_ranges(report.ranges)
+    return [*statements, *describe_first_version(report.first_version)]
 
 
 def build_text_report(report: Report) -> Iterator[str]:
@@ -3360,6 +3675,9 @@ def build_text_report(report: Report) -> Iterator[str]:
         yield f"Selected robots: {report.manifest.claims.selected}"
     if export.redaction.types or export.redaction.robots:
         yield f"Redacted: {export.redaction}"
+    for key in report.cosigners:
+        plain_kind = "sees only checkpoints, and cannot detect history that is logged again"
+        yield f"Witness {key.name!r} {'reads the leaves' if key.reads_leaves else plain_kind}."
     statements = list_statements(report)
     findings = [str(finding) for robot in report.robots for finding in robot.state.findings]
     for title, lines in (

@@ -1,5 +1,6 @@
 //! The transparency log, witnesses and timestamps on a running cluster.
 
+mod leaf_reading;
 #[path = "../../../shared/merkle/tests/merkle/openssl_authority.rs"]
 mod openssl_authority;
 mod unusual_histories;
@@ -207,7 +208,8 @@ async fn ranges_are_logged_again_if_every_replica_loses_an_earlier_tree() {
     }
     cluster.nodes.wait_until_ready().await.unwrap();
 
-    assert_eq!(export_until(&cluster, &selection, "after.cbb", "witnessed_before").await["event_count"], 2);
+    let document = export_until(&cluster, &selection, "after.cbb", "witnessed_before").await;
+    assert_eq!((&document["event_count"], &document["first_version"]["first"]), (&json!(2), &json!(["cart"])));
     let read_log = |index| std::fs::read_to_string(cluster.nodes.get_node_log_path(index)).unwrap();
     assert!((0..3).any(|index| read_log(index).contains("logging ranges without a proof again")));
 }

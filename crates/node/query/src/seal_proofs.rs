@@ -9,7 +9,7 @@ use std::time::Duration;
 use cbb_control_state::Robot;
 use cbb_evidence::{DecodedRobot, FirstLeafEnds};
 use cbb_format::{ChainId, RobotId, Seal, SequenceRange, StreamClass, StreamKey};
-use cbb_merkle::{LogProofs, RangeLeaf};
+use cbb_merkle::{LogProofs, RangeLeaf, WitnessView, format_log_scope};
 use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, TrafficClass, collect_replies};
 use cbb_transparency::RangeRequest;
@@ -46,6 +46,8 @@ impl Rpc for ReadSeals {
 pub(crate) struct SealProofs {
     pub(crate) proofs: LogProofs,
     replacements: BTreeMap<RobotId, Replacement>,
+    /// What the witnesses that read the leaves state about `proofs`.
+    views: Arc<Vec<WitnessView>>,
 }
 
 /// The seals that can replace those of one robot.
@@ -72,7 +74,7 @@ impl SealProofs {
         }
         let (mut request, log) = (log.create_request(loader, ranges.clone(), timeout), log.clone());
         request.site = None;
-        let window_end = loader.header.selection.to;
+        let (window_end, scope) = (loader.header.selection.to, format_log_scope(loader.header.fleet));
         let session = loader.session.clone();
         spawn_task(async move {
             if ranges.is_empty() {
@@ -121,11 +123,19 @@ impl SealProofs {
                     (leaves.remove(&id).unwrap_or_default(), seals.remove(&id).unwrap_or_default());
                 (id, Replacement { leaves, leaf_end_seals, prompt_seal: prompt_seals.remove(&id) })
             };
-            Self { proofs, replacements: robots.into_iter().map(take).collect() }
+            let (replacements, policy) =
+                (robots.into_iter().map(take).collect(), session.state.transparency.settings.build_policy());
+            // The export's final check reports an invalid statement.
+            let finish = move || Self {
+                views: proofs.verify_statements(&policy, &scope).unwrap_or_default().into(),
+                proofs,
+                replacements,
+            };
+            session.platform.run_blocking(WorkClass::Query, finish).await
         })
     }
 
-    /// Replaces the seals of the loaded robots, and returns the robots for which that failed.
+    /// Replaces the seals of the loaded robots, and returns the robots for which that failed, or whose seals were witnessed too late.
     pub(crate) async fn replace_seals(&mut self, loader: &mut Loader<'_>) -> Vec<RobotId> {
         let mut replacements = std::mem::take(&mut self.replacements).into_iter().peekable();
         if replacements.peek().is_none() {
@@ -137,10 +147,12 @@ impl SealProofs {
         let mut jobs = Vec::new();
         while robots.peek().is_some() {
             let (batch, header) = (Vec::from_iter(robots.by_ref().take(ROBOTS_PER_JOB)), loader.header.clone());
+            let views = self.views.clone();
             let replace = move |(id, mut robot, replacement): (RobotId, DecodedRobot, Option<(_, Replacement)>)| {
                 let is_aligned = replacement.is_none_or(|(_, Replacement { leaves, leaf_end_seals, prompt_seal })| {
                     prompt_seal.into_iter().for_each(|seal| robot.shorten_presence_seals(&header, seal));
                     robot.replace_presence_seals(&header, &leaves, &leaf_end_seals)
+                        && !robot.has_late_seal(&header, &views)
                 });
                 (id, robot, is_aligned)
             };

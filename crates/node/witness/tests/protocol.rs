@@ -158,3 +158,17 @@ fn state_survives_a_restart_and_damage_stops_cosigning() {
     let error = witness.add_checkpoint(&build_body(3, "abcd")).unwrap_err();
     assert!(error.to_string().contains("the checkpoint is damaged"), "{error}");
 }
+
+#[tokio::test]
+async fn serves_tls_on_the_same_port_only_to_a_client_that_pins_its_key() {
+    let (directory, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let url = format!("https://{}/add-checkpoint", listener.local_addr().unwrap());
+    tokio::spawn(serve_witness(listener, open_witness(directory.path()).unwrap()));
+    let files = WitnessDirectory::open(&Platform::system(), directory.path()).unwrap();
+    for (signer, is_accepted) in [(&build_log_signer(ORIGIN, 1), false), (files.get_signer(), true)] {
+        let tls = cbb_protocol::build_pinned_http_config(signer.signing_key().get_public_key());
+        let client = reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls).build().unwrap();
+        let response = client.post(&url).body(build_body(0, "abc")).send().await;
+        assert_eq!(response.map(|response| response.status().as_u16()).ok(), is_accepted.then_some(200));
+    }
+}

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::{
-    Attestation, CheckpointProofs, FirstRange, Hash, LeafProof, LogPolicy, LogProofs, LoggedRange, PolicyError,
-    ProofError, RangeLeaf, RosterConflict, Statement, VerifierKey, WitnessTime,
+    Attestation, FirstRange, Hash, LeafProof, LogPolicy, LogProofs, LoggedRange, Note, PolicyError, ProofError,
+    RangeLeaf, RosterConflict, Statement, VerifierKey, WitnessTime,
 };
 
 /// A leaf that a witness confirms as the first for `ranges`.
@@ -37,6 +37,8 @@ pub struct WitnessView {
     pub leaves: BTreeMap<Hash, Vec<ConfirmedLeaf>>,
     /// The rosters, by the leaf hash of their log entry.
     pub rosters: BTreeMap<Hash, ConfirmedRoster>,
+    /// For the digest of each seal that ends a leaf: when the witness first cosigned or read it, in POSIX seconds.
+    pub seal_times_s: BTreeMap<Hash, i64>,
     /// When the witness read each leaf that it supplies, in POSIX seconds.
     supplied_leaves: BTreeMap<RangeLeaf, i64>,
 }
@@ -44,6 +46,11 @@ pub struct WitnessView {
 impl WitnessView {
     fn add_leaf(&mut self, leaf: RangeLeaf, ranges: Vec<FirstRange>, unchecked_before_ns: i64) {
         self.leaves.entry(leaf.chain).or_default().push(ConfirmedLeaf { leaf, ranges, unchecked_before_ns });
+    }
+
+    fn add_seal_time(&mut self, leaf: &RangeLeaf, time_s: i64) {
+        let earliest_s = self.seal_times_s.entry(leaf.seal_digest).or_insert(time_s);
+        *earliest_s = time_s.min(*earliest_s);
     }
 
     /// Returns the leaves that `views` supply. Each witness's statement counts as its cosignature of that leaf.
@@ -64,16 +71,6 @@ impl WitnessView {
     }
 }
 
-impl CheckpointProofs {
-    /// Returns the size of the baseline, if `key` cosigned this checkpoint and `sizes` has its origin, or else 0.
-    fn find_baseline_size(&self, key: &VerifierKey, sizes: &[&(String, u64)]) -> Result<u64, PolicyError> {
-        let Some((_, size)) = sizes.iter().find(|(origin, _)| self.note.lines().next() == Some(origin)) else {
-            return Ok(0);
-        };
-        Ok(self.note.parse::<crate::Note>()?.verify_key(key)?.map_or(0, |_| *size))
-    }
-}
-
 impl LogProofs {
     /// Verifies the statements about the logs of `scope`, and returns the view of each witness of `policy` that reads
     /// the leaves. The inclusion proofs are checked by [`Self::verify`].
@@ -89,12 +86,13 @@ impl LogProofs {
                 return Err(ProofError::InvalidStatement(view.witness));
             }
             match &signed.statement {
-                Statement::Baseline { sizes } => baseline_sizes.extend(sizes),
+                Statement::Baseline { sizes } => baseline_sizes.extend_from_slice(sizes),
                 Statement::Tree { entry, unchecked_before_ns, leaves } => {
                     trees.entry(*entry).or_insert((*unchecked_before_ns, leaves));
                 }
                 Statement::Leaf(first) => {
                     view.add_leaf(first.leaf, first.ranges.clone(), first.unchecked_before_ns);
+                    view.add_seal_time(&first.leaf, first.time_s);
                     view.supplied_leaves.insert(first.leaf, first.time_s);
                 }
                 Statement::Roster { entry, unchecked_before_ns, conflicts } => {
@@ -105,10 +103,15 @@ impl LogProofs {
             }
         }
         for checkpoint in &self.checkpoints {
-            let baseline_size = checkpoint.find_baseline_size(key, &baseline_sizes)?;
+            let note = checkpoint.note.parse::<Note>().map_err(PolicyError::Note)?;
+            let cosigned_time_s = note.verify_key(key).map_err(PolicyError::Note)?;
+            // An index identifies an entry only in a log that this witness has cosigned.
+            let baseline = baseline_sizes.iter().find(|(origin, _)| note.text.lines().next() == Some(origin));
+            let baseline_size = baseline.filter(|_| cosigned_time_s.is_some()).map_or(0, |(_, size)| *size);
             for shard in &checkpoint.shards {
                 let (tree, is_unchecked) = (trees.get(&shard.compute_leaf_hash()), shard.log_index < baseline_size);
                 for &LeafProof { leaf, leaf_index, .. } in &shard.leaves {
+                    cosigned_time_s.into_iter().for_each(|time_s| view.add_seal_time(&leaf, time_s));
                     let verdict = match tree {
                         Some((time_ns, leaves)) => {
                             leaves.get(leaf_index as usize).and_then(|it| Some(((*it)?, *time_ns)))

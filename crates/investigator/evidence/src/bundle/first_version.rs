@@ -3,12 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_format::{ChainId, Hash, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet};
+use cbb_format::{ChainId, Hash, NANOSECONDS_PER_SECOND, Seal, SequenceRange, SequenceSet};
 use cbb_merkle::{
     ConfirmedLeaf, LogPolicy, LogProofs, LoggedRoster, RangeLeaf, RosterConflict, Statement, WitnessView,
 };
 use serde::Serialize;
 
+use super::deadline::LATE_WITNESS_NS;
 use super::log_junction::{LeafIndex, Run, get_class_code, get_min_receipt, is_seal_logged};
 use crate::chain::{Position, find_entry};
 use crate::{Answer, DecodedRobot, EvidenceHeader, Reason, Selection, VerifyError};
@@ -118,9 +119,8 @@ fn judge_robot(header: &EvidenceHeader, robot: &DecodedRobot, runs: &[Run<'_>], 
     };
     let judge_fork = |chain| if robot.has_fork_in_window(chain) { Verdict::Overlapping } else { Verdict::Unconfirmed };
     let seal_verdicts = robot.list_standalone_seals().map(|seal| {
-        let (chain, sequence) = (seal.body.chain, seal.body.sequence);
-        let binding = list_leaves(chain, 0).filter(|it| is_seal_logged(&it.leaf, seal) && is_first_for(it, sequence));
-        binding.map(judge_leaf).min().unwrap_or_else(|| judge_fork(chain))
+        let binding = iter_binding_leaves(view, seal).filter(|first| is_seal_timely(header, robot, view, first));
+        binding.map(judge_leaf).min().unwrap_or_else(|| judge_fork(seal.body.chain))
     });
     let stream_verdicts =
         runs.chunk_by(|left, right| (left.chain, left.class) == (right.chain, right.class)).map(|runs| {
@@ -148,12 +148,30 @@ fn judge_robot(header: &EvidenceHeader, robot: &DecodedRobot, runs: &[Run<'_>], 
             // Retention or a restore can take the end of a leaf, without which the leaf proves nothing.
             let cut_leaves = unmatched.into_iter().filter(|first| !held.contains(first.leaf.last_sequence));
             cut_leaves.flat_map(iter_ranges).for_each(|range| unproven.remove(range));
-            match unproven.is_empty() && robot.coverage.as_ref().is_some_and(|it| !it.missing.is_empty()) {
+            match unproven.is_empty() && robot.is_incomplete() {
                 true => Verdict::Overlapping,
                 false => judge_fork(runs[0].chain),
             }
         });
     seal_verdicts.chain(stream_verdicts).max().unwrap_or(Verdict::Unconfirmed)
+}
+
+/// Returns the leaves that end with `seal` and were the first for its entry.
+fn iter_binding_leaves<'a>(view: &'a WitnessView, seal: &'a Seal) -> impl Iterator<Item = &'a ConfirmedLeaf> {
+    let leaves = view.leaves.get(&seal.body.chain.0).into_iter().flatten().filter(|first| first.leaf.class == 0);
+    leaves.filter(|first| is_seal_logged(&first.leaf, seal) && is_first_for(first, seal.body.sequence))
+}
+
+/// Returns whether the seal that ends `first` may stand for the robot's entries.
+///
+/// A seal states where the robot has been, and the witness cannot compare that with earlier leaves. A forger could
+/// append a seal with another zone at any time, so a late seal covers no robot. The exporter then adds the entries.
+fn is_seal_timely(header: &EvidenceHeader, robot: &DecodedRobot, view: &WitnessView, first: &ConfirmedLeaf) -> bool {
+    let deadline_ns = header.selection.to.saturating_add(LATE_WITNESS_NS);
+    let is_in_time = |time_s: &i64| time_s.saturating_add(1).saturating_mul(NANOSECONDS_PER_SECOND) <= deadline_ns;
+    view.seal_times_s.get(&first.leaf.seal_digest).is_some_and(is_in_time)
+        || first.unchecked_before_ns == i64::MAX
+        || robot.is_incomplete()
 }
 
 fn iter_ranges(first: &ConfirmedLeaf) -> impl Iterator<Item = SequenceRange> {
@@ -203,6 +221,15 @@ fn agrees_with_first_leaves(robot: &DecodedRobot, run: &Run<'_>, matched: &[&Con
 }
 
 impl DecodedRobot {
+    /// Returns whether one of `views` has seen a standalone seal too late to accept it in place of the entries.
+    pub fn has_late_seal(&self, header: &EvidenceHeader, views: &[WitnessView]) -> bool {
+        let is_late = |view, seal| {
+            let mut leaves = iter_binding_leaves(view, seal).peekable();
+            leaves.peek().is_some() && !leaves.any(|first| is_seal_timely(header, self, view, first))
+        };
+        self.list_standalone_seals().any(|seal| views.iter().any(|view| is_late(view, seal)))
+    }
+
     /// Returns whether `chain` has a reported fork, and a fork leaves the robot incomplete.
     fn has_fork_in_window(&self, chain: ChainId) -> bool {
         self.record.has_defect(chain, Reason::Fork, 0..=u64::MAX) && self.is_incomplete_by_fork()

@@ -66,7 +66,12 @@ impl Bundle {
     fn append_to(&self, log: &mut TestLog) -> LogProofs {
         let indexes = [log.append_tree(&self.list_leaves()), log.append_roster(self.get_roster())];
         log.give_entries();
-        log.prove_entries(&indexes)
+        let mut proofs = log.prove_entries(&indexes);
+        // A leaf that has not changed is also proven where the true history has it.
+        let mut earlier = log.prove_entries(&log.list_trees(indexes[0]));
+        earlier.retain_leaves(|leaf| self.list_leaves().contains(leaf));
+        proofs.merge(earlier);
+        proofs
     }
 
     /// Returns the file with `proofs` and consistent claims, signed by the recorder's key.
@@ -157,7 +162,8 @@ impl Suite {
         let title = ("withheld-leaves", "The rewritten leaves are cosigned, and never given to the witness");
         self.add(title, Err("is not confirmed"), rewritten.write_file(log.prove_entries(&indexes)));
 
-        let mut log = self.start_log_with_history();
+        let mut log = self.start_log();
+        self.read_vector("witnessed").append_to(&mut log);
         log.restore(1);
         let title =
             ("resigned-after-restore", "The rewritten chain is logged under a new origin, without the true one");
@@ -261,15 +267,18 @@ impl Suite {
         let title = ("late-upload", "A robot uploads a day late, and the log has no other version");
         self.add(title, FIRST, uploaded.write_file(log.prove_entries(&indexes)));
 
-        let mut log = self.start_log();
-        let indexes = [log.append_tree(&honest.list_leaves()), log.append_roster(honest.get_roster())];
-        log.advance_clock(DAY_S);
-        log.give_entries();
-        self.add(
-            ("witness-outage", "The witness was down for a day"),
-            FIRST,
-            honest.write_file(log.prove_entries(&indexes)),
-        );
+        for (title, bundle, expected) in [
+            (("witness-outage", "The witness was down for a day"), self.read_vector("long-run"), FIRST),
+            (
+                ("late-seal", "Seals that the witness saw a day late stand for entries"),
+                honest.clone(),
+                Err("\"picker\" is not confirmed"),
+            ),
+        ] {
+            let mut log = self.start_log();
+            log.advance_clock(DAY_S);
+            self.add(title, expected, bundle.write_file(bundle.append_to(&mut log)));
+        }
 
         // The new leaves have later receipts, which the bundle's entries do not meet.
         let mut log = self.start_log_with_history();

@@ -116,6 +116,11 @@ impl TestLog {
         self.entries.len() - 1
     }
 
+    /// Returns the indexes of the trees before `end`, without the lost ones.
+    pub fn list_trees(&self, end: usize) -> Vec<usize> {
+        (0..end).filter(|&index| !self.entries[index].1.is_empty()).collect()
+    }
+
     /// Drops the leaves of the tree at `index`, as when every replica has lost it.
     pub fn lose_tree(&mut self, index: usize) {
         self.entries[index].1.clear();

@@ -18,6 +18,17 @@ use log::TestLog;
 const CODES: [&str; 5] =
     ["first_version", "unchecked_roster", "unchecked_history", "overlapping", "contradicted_roster"];
 
+const EXAMPLE_LEAF: RangeLeaf = RangeLeaf {
+    chain: [1; 32],
+    first_sequence: 0,
+    last_sequence: 9,
+    last_hash: [2; 32],
+    seal_digest: [3; 32],
+    class: 0,
+    first_received_ns: 0,
+    last_received_ns: 0,
+};
+
 /// Returns the statements about the first version, as codes and texts, or the error.
 fn verify_file(file: &[u8], trust_root: &TrustRoot) -> Result<Vec<(&'static str, String)>, String> {
     let bundle = verify_bundle(file.to_vec().into(), trust_root, DecodeOptions::default(), &Serial);
@@ -86,17 +97,7 @@ fn published_vectors_give_their_stated_results() {
 
 #[test]
 fn witness_reads_only_the_true_content_of_what_it_has_cosigned() {
-    let (mut log, digest) = (TestLog::new(0), [1; 32]);
-    let leaf = RangeLeaf {
-        chain: digest,
-        first_sequence: 0,
-        last_sequence: 9,
-        last_hash: digest,
-        seal_digest: digest,
-        class: 0,
-        first_received_ns: 0,
-        last_received_ns: 0,
-    };
+    let (mut log, leaf) = (TestLog::new(0), EXAMPLE_LEAF);
     log.append_tree(&[leaf]);
     log.append_tree(&[leaf]);
     log.cosign_head();
@@ -117,4 +118,16 @@ fn witness_reads_only_the_true_content_of_what_it_has_cosigned() {
     assert_eq!(send_changed(&|_| ()), Ok(()));
     log.kind = WitnessKind::CheckpointsOnly;
     assert!(matches!(log.send_request(&log.build_request()), Err(ReadEntriesError::Disabled)));
+}
+
+#[test]
+fn exporter_extends_a_leaf_to_the_end_of_the_earlier_leaves_that_it_overlaps() {
+    let (mut log, leaf) = (TestLog::new(0), EXAMPLE_LEAF);
+    let build_leaf = |first_sequence, last_sequence| RangeLeaf { first_sequence, last_sequence, ..leaf };
+    log.append_tree(&[build_leaf(38, 50), build_leaf(25, 40), build_leaf(51, 60)]);
+    let leaves = [build_leaf(0, 9), build_leaf(5, 30)];
+    let index = log.append_tree(&leaves);
+    log.give_entries();
+    let extended = cbb_evidence::FirstLeafEnds::new(&log.prove_entries(&[index])).extend_leaves(&leaves);
+    assert_eq!(extended, [build_leaf(0, 9), build_leaf(5, 50)]);
 }

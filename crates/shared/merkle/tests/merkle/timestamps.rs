@@ -1,5 +1,6 @@
 use std::time::UNIX_EPOCH;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use cbb_merkle::{TimestampAuthority, build_timestamp_request, extract_timestamp_token};
 
 use crate::openssl_authority::OpensslAuthority;
@@ -44,4 +45,23 @@ fn verifies_openssl_tokens_only_for_their_message_and_authority() {
 #[test]
 fn refuses_a_certificate_that_ends_inside_its_length() {
     assert!(TimestampAuthority::from_pem("-----BEGIN CERTIFICATE-----\nMIIB\n-----END CERTIFICATE-----").is_err());
+}
+
+#[test]
+fn refuses_a_token_from_outside_the_validity_of_the_certificate() {
+    let authority = OpensslAuthority::new(P256, "signer_digest = sha256");
+    let token = extract_timestamp_token(&authority.answer_request(&build_timestamp_request(b"checkpoint"))).unwrap();
+    let der = BASE64_STANDARD.decode(String::from(load_certificate(&authority))).unwrap();
+    // The validity is a sequence of two UTCTime values, which start with their years. Nothing checks the certificate's signature.
+    let start = der.windows(4).position(|bytes| bytes == b"\x30\x1e\x17\x0d").unwrap() + 4;
+    for (first_year, last_year, is_valid) in [(b"00", b"49", true), (b"00", b"04", false), (b"48", b"49", false)] {
+        let mut der = der.clone();
+        der[start..start + 6].copy_from_slice(&[first_year, &b"0101"[..]].concat());
+        der[start + 15..start + 21].copy_from_slice(&[last_year, &b"1231"[..]].concat());
+        let certificate = TimestampAuthority::try_from(BASE64_STANDARD.encode(der)).unwrap();
+        match certificate.verify_token(&token, b"checkpoint") {
+            Ok(_) => assert!(is_valid),
+            Err(error) => assert!(!is_valid && error.to_string().contains("is valid only from"), "{error}"),
+        }
+    }
 }

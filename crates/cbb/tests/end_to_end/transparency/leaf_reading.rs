@@ -1,0 +1,103 @@
+//! Witnesses that read the leaves, beside plain ones, across an upgrade and a restore.
+
+use cbb_witness::{Witness, WitnessDirectory, WitnessKind};
+
+use super::*;
+use crate::operations::backup::{destroy_node, restore_cluster};
+
+fn list_codes<'a>(document: &'a Value, heading: &str) -> Vec<&'a str> {
+    list_field(&document[heading], "code")
+}
+
+#[tokio::test]
+async fn plain_witness_keeps_working_and_later_reads_the_leaves_with_the_same_directory() {
+    let cluster = TestCluster::start().await;
+    save_trust_root(&cluster, "witness-root.json").await;
+    let plain_key = cluster.run("witness init insurer --data-dir insurer --plain").await.assert_success().stdout;
+    let mut witness = serve_witness(&cluster, "insurer --plain", &plain_key).await;
+    enroll_robot(&cluster, "cart").await;
+    let earlier_selection = record_event(&cluster, "cart").await;
+    let document = export_until(&cluster, &earlier_selection, "plain.cbb", "witnessed_before").await;
+    assert_eq!(document["witnesses"], json!([{"name": "insurer", "reads_leaves": false}]));
+    assert_eq!(document["first_version"], Value::Null);
+    save_trust_root(&cluster, "plain.json").await;
+
+    witness.kill().await.unwrap();
+    let _witness = start_witness(&cluster, "insurer").await;
+    for selection in [earlier_selection, record_event(&cluster, "cart").await] {
+        let document = export_until(&cluster, &selection, "read.cbb", "witnessed_before").await;
+        assert_eq!(document["witnesses"], json!([{"name": "insurer", "reads_leaves": true}]));
+        assert_eq!(document["first_version"]["first"], json!(["cart"]), "{document}");
+        verify_bundle(&cluster, "read.cbb", "plain.json").await.assert_success();
+    }
+    verify_bundle(&cluster, "plain.cbb", "root.json").await.assert_error(1, "not confirmed as the first version");
+    let text = cluster.run("verify read.cbb --trust-root root.json").await.assert_success().stdout;
+    assert!(text.contains("insurer, which reads the leaves"), "{text}");
+}
+
+#[tokio::test]
+async fn export_after_a_restore_names_the_robot_that_only_the_witness_remembers() {
+    let cluster = TestCluster::start().await;
+    let mut witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    cluster.run("backup --output backup").await.assert_success();
+    enroll_robot(&cluster, "door").await;
+    let lost_selection = record_event(&cluster, "door").await;
+    export_until(&cluster, &lost_selection, "true.cbb", "witnessed_before").await;
+    witness.kill().await.unwrap();
+    for index in 0..3 {
+        destroy_node(&cluster, index).await;
+    }
+    restore_cluster(&cluster).await;
+    let _witness = start_witness(&cluster, "insurer").await;
+
+    cluster.run(&format!("export {lost_selection} --output lost.cbb")).await.assert_success();
+    let document = verify_bundle(&cluster, "lost.cbb", "witness-root.json").await.parse_json();
+    assert_eq!(document["first_version"]["contradicted"], json!(["door"]), "{document}");
+    assert_eq!(document["registry_confirmed"], false);
+
+    let start = Timestamp::now();
+    record_event(&cluster, "cart").await;
+    let selection = format!("--site plant --from {start} --to {}", Timestamp::now());
+    let document = export_until(&cluster, &selection, "new.cbb", "witnessed_before").await;
+    assert!(!list_codes(&document, "unwitnessed").contains(&"contradicted_roster"), "{document}");
+    assert_eq!(document["event_count"], 1);
+}
+
+/// The witness's clock is ten minutes ahead, so it sees every seal as late as after an outage.
+#[tokio::test]
+async fn robot_that_was_elsewhere_has_its_entries_exported_if_its_seals_are_late() {
+    let (cluster, mut platform) = (TestCluster::start().await, Platform::system());
+    let late_time = Timestamp::now() + jiff::SignedDuration::from_mins(10);
+    platform.clock = Arc::new(cbb_platform::TokioClock::new(late_time.as_nanosecond() as i64));
+    let directory = WitnessDirectory::create(&platform, &cluster.get_path("insurer"), "insurer").unwrap();
+    let key = directory.get_signer().verifier_key().clone().with_leaf_reading(true);
+    let trust_root = cbb_evidence::TrustRoot::from_json(cluster.run("trust-root").await.stdout.as_bytes()).unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let witness = Witness::new(directory, trust_root.log.log_keys, WitnessKind::ReadsLeaves).unwrap();
+    tokio::spawn(cbb_witness::serve_witness(listener, witness));
+
+    tokio::join!(enroll_robot(&cluster, "door"), enroll_robot(&cluster, "cart"));
+    run_agent(&cluster, "door", "", r#"{"type": "open", "zone": "dock"}"#).await.assert_success();
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "move", "zone": "aisle"})).await;
+    // The window starts after the time bounds of that event.
+    let start = Timestamp::now() + jiff::SignedDuration::from_secs(2);
+    let selection = format!("--site plant --zone dock --from {start} --to {start}");
+    wait_until("the robot is elsewhere", async || {
+        agent.save_event(json!({"type": "move", "zone": "aisle"})).await;
+        let answer = run_query(&cluster, &selection).await;
+        (answer["elsewhere"] == json!(["cart"]) && !list_field(&answer["incomplete"], "robot").contains(&"cart"))
+            .then_some(())
+    })
+    .await;
+    for (key, has_only_seals) in [(key.clone().with_leaf_reading(false), true), (key, false)] {
+        cluster.run(&format!("log add-witness {key} --url {url}")).await.assert_success();
+        cluster.run(&format!("export {selection} --output dock.cbb")).await.assert_success();
+        save_trust_root(&cluster, "root.json").await;
+        let document = verify_bundle(&cluster, "dock.cbb", "root.json").await.parse_json();
+        assert_eq!(document["elsewhere"], json!(["cart"]));
+        assert_eq!(list_codes(&document, "attested").contains(&"elsewhere_stored"), has_only_seals, "{document}");
+    }
+}
