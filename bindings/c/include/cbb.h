@@ -39,7 +39,7 @@ typedef enum CbbStatus {
    */
   CBB_STATUS_INVALID_ARGUMENT = -1,
   /**
-   * The spool or a buffer is full. The event is counted, and its span is marked incomplete.
+   * The spool or a buffer is full, or no agent listens or waits for this recorder. The event is counted, and its span is marked incomplete.
    */
   CBB_STATUS_OVERFLOW = -2,
   /**

@@ -20,7 +20,7 @@ pub enum CbbStatus {
     Partial = 2,
     /// An argument is null, is not UTF-8, or exceeds a limit. A refused event's span is marked incomplete.
     InvalidArgument = -1,
-    /// The spool or a buffer is full. The event is counted, and its span is marked incomplete.
+    /// The spool or a buffer is full, or no agent listens or waits for this recorder. The event is counted, and its span is marked incomplete.
     Overflow = -2,
     /// The operation did not finish within its timeout.
     Timeout = -3,

@@ -2,6 +2,7 @@
 
 mod inputs;
 mod retained;
+mod sources;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -167,6 +168,7 @@ async fn names_a_loss_that_is_reported_after_its_window_was_sealed() {
     cluster.run(&format!("export --site plant --from {0} --to {0} --output loss.cbb", times[4])).await.assert_success();
     let answer = run_query(&cluster, "--bundle loss.cbb --trust-root cluster/trust-root.json").await;
     assert_eq!(list_field(&answer["incomplete"], "reason"), ["overflow"]);
+    assert_eq!(list_field(&answer["findings"], "kind"), ["watermark_violation"]);
 }
 
 #[tokio::test]

@@ -33,6 +33,9 @@ pub(crate) fn describe_source(name: &str, kind: &str, time_basis: SourceTimeBasi
 
 pub(crate) struct ConnectionSources {
     robot: Robot,
+    /// The name of the stream unless its first event has a source, and what identifies its program across runs.
+    stream_name: String,
+    program: String,
     /// `None` until the connection registers or sends an event.
     own: Option<Source>,
     /// `None` for a stream, whose watermark is the last time at which the agent saw it empty.
@@ -46,10 +49,12 @@ pub(crate) struct ConnectionSources {
 }
 
 impl ConnectionSources {
-    pub fn new(robot: Robot) -> Self {
+    pub fn new(robot: Robot, stream_name: String, program: String) -> Self {
         let inputs = BTreeMap::new();
         Self {
             robot,
+            stream_name,
+            program,
             own: None,
             registration: None,
             has_partial_line: false,
@@ -63,6 +68,11 @@ impl ConnectionSources {
         self.registration.is_some()
     }
 
+    /// Whether only the end of the stream would show that the relay of an input has died.
+    pub fn has_unmonitored_input(&self) -> bool {
+        !self.is_registered() && !self.inputs.is_empty() && self.input_timeout_ms.is_none()
+    }
+
     /// Replaces the connection's own source. Returns whether a source of that name was missing.
     pub fn register_source(&mut self, registration: Registration, time: u64) -> Result<bool, SourceError> {
         let source = self.robot.register_source(registration.clone(), time)?;
@@ -72,26 +82,27 @@ impl ConnectionSources {
         Ok(is_reopened)
     }
 
-    /// Returns the connection's own source. Without one, it registers the stream under `name` from `time` on.
-    pub fn get_or_register_stream(&mut self, name: &str, time: u64) -> &Source {
+    /// Returns the connection's own source. Without one, it registers the stream from `time` on.
+    pub fn get_or_register_stream(&mut self, name: Option<&str>, time: u64) -> &Source {
         self.own.get_or_insert_with(|| {
             // A relay cannot guarantee that no later message reveals a loss.
             let time_basis = if self.inputs.is_empty() { SourceTimeBasis::Write } else { SourceTimeBasis::Receipt };
-            let description = describe_source(name, "stream", time_basis);
+            let description = describe_source(name.unwrap_or(&self.stream_name), "stream", time_basis);
             let registration = Registration { description, role: SourceRole::Producer, session: None };
             let source = self.robot.register_source(registration, time).expect("the description is valid");
             source.follow_input();
+            source.inherit_schemas(&self.program);
             source
         })
     }
 
     /// Holds the watermark of a stream before the line that began at `line_time`, or releases it.
-    pub fn set_partial_line(&mut self, name: &str, line_time: Option<u64>) {
+    pub fn set_partial_line(&mut self, line_time: Option<u64>) {
         let had_partial_line = std::mem::replace(&mut self.has_partial_line, line_time.is_some());
         match (line_time, &self.own) {
             _ if self.is_registered() => {}
             (Some(time), _) => {
-                self.get_or_register_stream(name, time).advance_watermark(time.saturating_sub(DEFAULT_MAX_AGE_NS))
+                self.get_or_register_stream(None, time).advance_watermark(time.saturating_sub(DEFAULT_MAX_AGE_NS))
             }
             (None, Some(source)) if had_partial_line => source.follow_input(),
             (None, _) => {}
@@ -155,9 +166,9 @@ impl ConnectionSources {
     }
 
     /// Leaves the sources to the next run. The agent has executed all that the client wrote before `executed_time`.
-    pub fn suspend_sources(&mut self, name: &str, executed_time: u64) {
+    pub fn suspend_sources(&mut self, executed_time: u64) {
         // A client that has sent no event yet can also buffer one from now on.
-        self.get_or_register_stream(name, executed_time);
+        self.get_or_register_stream(None, executed_time);
         if !self.is_registered() {
             self.advance_watermark(executed_time);
         }

@@ -6,7 +6,7 @@ use cbb_client::{Arrival, ClientError, Event, EventTime, Omissions, RecordError,
 use cbb_format::Citation;
 use cbb_format::system::is_system_type;
 
-use crate::connection_sources::ConnectionSources;
+use crate::connection_sources::{ConnectionSources, DEFAULT_TIMEOUT_MS};
 use crate::lines::{Line, LineSplitter};
 use crate::messages::{Command, Response, append_line};
 use crate::peer::Peer;
@@ -72,11 +72,6 @@ pub struct RequestExecutor {
     execution_time: u64,
 }
 
-/// Returns the name of a connection that has not registered.
-fn get_stream_name(peer: &Option<Peer>) -> &str {
-    peer.as_ref().map_or("stdin", |peer| &peer.process_name)
-}
-
 impl RequestExecutor {
     /// Serves a stream whose process is unknown.
     pub fn new(robot: Robot) -> Self {
@@ -84,8 +79,10 @@ impl RequestExecutor {
     }
 
     pub(crate) fn with_peer(robot: Robot, peer: Option<Peer>) -> Self {
+        let names = peer.as_ref().map(|peer| (peer.process_name.clone(), peer.format_source(None, true)));
+        let (stream_name, program) = names.unwrap_or(("stdin".into(), "stdin".into()));
         Self {
-            sources: ConnectionSources::new(robot.clone()),
+            sources: ConnectionSources::new(robot.clone(), stream_name, program),
             robot,
             peer,
             clock: StampClock::default(),
@@ -116,7 +113,7 @@ impl RequestExecutor {
         }
         self.line_arrival = splitter.has_partial_line().then(|| self.line_arrival.unwrap_or(arrival));
         self.splitter = splitter;
-        self.sources.set_partial_line(get_stream_name(&self.peer), self.line_arrival.map(|arrival| arrival.earliest));
+        self.sources.set_partial_line(self.line_arrival.map(|arrival| arrival.earliest));
     }
 
     /// Executes the last line of a stream that has ended, if it lacks its line end.
@@ -126,9 +123,19 @@ impl RequestExecutor {
         }
     }
 
+    /// Returns the process whose exit must be reported with [`RequestExecutor::handle_process_exit`], if any.
+    pub(crate) fn get_monitored_peer(&self) -> Option<&Peer> {
+        self.peer.as_ref().filter(|_| self.sources.has_unmonitored_input())
+    }
+
+    /// A child of the process can keep the stream open, so from now on only requests show that the relay runs.
+    pub(crate) fn handle_process_exit(&mut self) {
+        self.sources.set_input_timeout(DEFAULT_TIMEOUT_MS, self.robot.get_monotonic_time());
+    }
+
     /// Ends the connection's sources. Input from the monotonic time `unexecuted_time` on is lost.
     pub fn finish(&mut self, end: ConnectionEnd, unexecuted_time: Option<u64>) {
-        let (name, now) = (get_stream_name(&self.peer), self.robot.get_monotonic_time());
+        let now = self.robot.get_monotonic_time();
         // The watermark of a registered source already precedes its backlog.
         let has_stream_backlog =
             !self.sources.is_registered() && end != ConnectionEnd::Closed { has_unread_responses: false };
@@ -140,11 +147,11 @@ impl RequestExecutor {
         if let Some(time) =
             [input_time, value_time].into_iter().flatten().map(u64::cast_signed).chain(backlog_time).min()
         {
-            self.sources.get_or_register_stream(name, now).report_loss(0, time);
+            self.sources.get_or_register_stream(None, now).report_loss(0, time);
         }
         match end {
             ConnectionEnd::Closed { .. } => self.sources.handle_end_of_stream(self.backlog_time.is_some()),
-            ConnectionEnd::Interrupted { executed_time } => self.sources.suspend_sources(name, executed_time),
+            ConnectionEnd::Interrupted { executed_time } => self.sources.suspend_sources(executed_time),
         }
     }
 
@@ -218,7 +225,7 @@ impl RequestExecutor {
             Command::ReportDroppedEvents { event_count: 0, age_ms: 0, earliest_ns: None } => {}
             Command::ReportDroppedEvents { event_count, age_ms, earliest_ns } => {
                 let start_time = self.convert_start_time(*earliest_ns, *age_ms, arrival)?;
-                let source = self.sources.get_or_register_stream(get_stream_name(&self.peer), arrival.earliest);
+                let source = self.sources.get_or_register_stream(None, arrival.earliest);
                 source.report_loss(*event_count, start_time);
             }
             _ => drop(execute_robot_command(&self.robot, command).await?),
@@ -291,8 +298,7 @@ impl RequestExecutor {
             observed: request.observed,
             age: request.age,
         };
-        let name = request.source.as_deref().unwrap_or(get_stream_name(&self.peer));
-        let source = self.sources.get_or_register_stream(name, arrival.earliest);
+        let source = self.sources.get_or_register_stream(request.source.as_deref(), arrival.earliest);
         let receipt = match source.record(&event, time, &mut omissions) {
             // The library refuses and counts an event with an empty type.
             Err(_) if request.event_type.is_none() => return Err(RequestError::NoType(omissions)),

@@ -2,13 +2,14 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::{Name, NameHash};
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
+use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
 
 /// The type and the default source of a retained event.
 type RetainedKey = (Name, String);
@@ -56,6 +57,11 @@ impl Peer {
         let has_exited = command_line.as_ref().map_or_else(is_reaped, String::is_empty);
         let program = (!has_exited).then(|| format_program(&process_name, command_line.as_deref()));
         Self { process_name, process_id, user_id, program, writers, written_keys: HashSet::new() }
+    }
+
+    /// Returns a descriptor that becomes readable when the process exits, or [`Errno::SRCH`] if it has exited.
+    pub(crate) fn open_process(&self) -> Result<OwnedFd, Errno> {
+        pidfd_open(Pid::from_raw(self.process_id).ok_or(Errno::INVAL)?, PidfdFlags::empty())
     }
 
     /// Returns the source of an event whose request has `source`. A retained event replaces the one

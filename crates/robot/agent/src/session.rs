@@ -1,8 +1,12 @@
 //! Feeds one input stream to its executor.
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, retry_on_intr};
 
 use crate::executor::{ConnectionEnd, RequestExecutor};
 use crate::stream::InputStream;
@@ -17,6 +21,8 @@ pub(crate) struct Session {
     stream: Arc<InputStream>,
     buffer: Vec<u8>,
     executor: RequestExecutor,
+    /// Becomes readable when the client's process exits. It is opened when the executor first needs it.
+    process: Option<Result<OwnedFd, Errno>>,
     has_stream_ended: bool,
     /// The client has ended without reading all its responses.
     pub has_unread_responses: bool,
@@ -28,9 +34,31 @@ impl Session {
             stream,
             buffer: vec![0; READ_BUFFER_BYTES],
             executor,
+            process: None,
             has_stream_ended: false,
             has_unread_responses: false,
         }
+    }
+
+    /// Blocks until the stream is readable.
+    pub(crate) fn wait_for_input(&mut self) -> io::Result<()> {
+        let has_exited = match self
+            .executor
+            .get_monitored_peer()
+            .map(|it| &*self.process.get_or_insert_with(|| it.open_process()))
+        {
+            Some(Ok(process)) => {
+                let mut descriptors = [PollFd::new(process, PollFlags::IN), PollFd::new(&*self.stream, PollFlags::IN)];
+                retry_on_intr(|| poll(&mut descriptors, None))?;
+                !descriptors[0].revents().is_empty()
+            }
+            Some(Err(error)) => *error == Errno::SRCH,
+            None => false,
+        };
+        if has_exited {
+            self.executor.handle_process_exit();
+        }
+        self.stream.wait_until_readable(None).map(drop)
     }
 
     /// Reads from the readable stream, executes each line that ends, and appends the responses to `output`.

@@ -188,11 +188,15 @@ async fn serve_connection(
 
 /// Returns how long it waited. A thread that waits in `read` instead would also wake whenever the
 /// client reads a response.
-fn wait_for_request(input: &InputStream, is_in_burst: bool) -> io::Result<Duration> {
+fn wait_for_request(input: &InputStream, session: &mut Session, is_in_burst: bool) -> io::Result<Duration> {
     let start = Instant::now();
-    while !input.wait_until_readable((is_in_burst && start.elapsed() < BURST_INTERVAL).then_some(Duration::ZERO))? {
+    while is_in_burst && start.elapsed() < BURST_INTERVAL {
+        if input.wait_until_readable(Some(Duration::ZERO))? {
+            return Ok(start.elapsed());
+        }
         std::thread::yield_now();
     }
+    session.wait_for_input()?;
     Ok(start.elapsed())
 }
 
@@ -201,7 +205,7 @@ async fn serve_requests(mut stream: &UnixStream, input: &InputStream, mut sessio
     let mut lines = Vec::new();
     let mut is_in_burst = false;
     loop {
-        is_in_burst = wait_for_request(input, is_in_burst)? < BURST_INTERVAL;
+        is_in_burst = wait_for_request(input, &mut session, is_in_burst)? < BURST_INTERVAL;
         let is_open = session.handle_input(&mut lines).await;
         // The requests of a client that has exited are still recorded.
         session.has_unread_responses =

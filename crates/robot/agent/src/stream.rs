@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileTypeExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -157,6 +157,12 @@ pub struct InputStream {
     is_finished: AtomicBool,
 }
 
+impl AsFd for InputStream {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}
+
 impl InputStream {
     fn take_sample(&self, log: &mut ArrivalLog) {
         let start = SystemClock.get_monotonic_time();
@@ -234,7 +240,7 @@ impl InputStream {
 }
 
 /// Returns whether `descriptor` became readable within `timeout`.
-pub(crate) fn poll_readable(descriptor: &impl std::os::fd::AsFd, timeout: Option<Duration>) -> io::Result<bool> {
+pub(crate) fn poll_readable(descriptor: &impl AsFd, timeout: Option<Duration>) -> io::Result<bool> {
     let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
     let poll = || rustix::event::poll(&mut [PollFd::new(descriptor, PollFlags::IN)], timeout.as_ref());
     Ok(rustix::io::retry_on_intr(poll)? > 0)

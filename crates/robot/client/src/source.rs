@@ -55,6 +55,12 @@ impl Source {
         self.shared.update_sources(|sources, now| sources.follow_input(self.id, now));
     }
 
+    /// For a source that cannot repeat its schemas after a restart of the recorder: keeps those that a source with
+    /// the same `program` has declared in an earlier run.
+    pub fn inherit_schemas(&self, program: &str) {
+        self.shared.recording.lock().chain.set_schema_program(self.id, program);
+    }
+
     /// Replaces the `timeout_ms` of the registration.
     pub fn set_timeout(&self, timeout_ms: u64) {
         self.shared.update_sources(|sources, _| sources.set_timeout(self.id, timeout_ms));

@@ -16,8 +16,16 @@ const FILE_NAME: &str = "sources.json";
 pub(crate) struct SourceState {
     #[serde(flatten)]
     pub table: StoredTable,
-    /// The event types whose last schema entry is not empty, and whether no lost entry can have replaced it.
-    pub schema_types: BTreeMap<Name, bool>,
+    /// The event types whose last schema entry is not empty.
+    pub schema_types: BTreeMap<Name, StoredSchema>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StoredSchema {
+    /// No lost entry can have replaced the schema.
+    pub is_confirmed: bool,
+    /// The program of the stream that has declared the schema.
+    pub program: Option<Name>,
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]

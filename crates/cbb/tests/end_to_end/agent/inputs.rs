@@ -141,20 +141,15 @@ async fn names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_restart() {
 }
 
 #[tokio::test]
-async fn names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_slow_start() {
+async fn names_the_span_of_a_line_in_a_new_socket_pair_that_is_older_than_the_agents_process() {
     let cluster = start_cluster_with_cart().await;
     let (reader, mut writer) = UnixStream::pair().unwrap();
-    let mut command = tokio::process::Command::new("sh");
-    command.args(["-c", r#"until [ -e "$1.start" ]; do sleep 0.1; done; exec "$0" agent --stdio --robot-dir "$1""#]);
-    command.arg(env!("CARGO_BIN_EXE_cbb")).arg(cluster.get_path("cart")).kill_on_drop(true);
-    command.stdin(std::os::fd::OwnedFd::from(reader)).stdout(std::process::Stdio::null());
-    let mut wrapper = command.spawn().unwrap();
     writer.write_all(b"{\"type\": \"stop\"}\n").unwrap();
     let time = Timestamp::now();
-    writer.shutdown(std::net::Shutdown::Write).unwrap();
+    drop(writer);
     tokio::time::sleep(4 * MAX_EVENT_DELAY).await;
-    std::fs::write(cluster.get_path("cart.start"), "").unwrap();
-    assert!(wrapper.wait().await.unwrap().success());
+    let mut command = cluster.build_command("agent --stdio --robot-dir cart".split(' '));
+    assert!(command.stdin(std::os::fd::OwnedFd::from(reader)).output().await.unwrap().status.success());
     assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
 }
 

@@ -163,7 +163,10 @@ async fn earlier_window_is_exported_in_a_witness_outage_after_a_relay_starts_on_
         let selections = ["", "--zone dock"].map(|area| format!("{selection} {area}"));
         let end = Timestamp::now() + SignedDuration::from_secs(2);
         wait_until("an enrolment is certainly later", async || (Timestamp::now() > end).then_some(())).await;
-        close_window(&cluster, end, &["cart"]).await;
+        // A bundle reaches the run that passes the window by the greatest delay, and the anchor after it.
+        for _ in 0..2 {
+            close_window(&cluster, end, &["cart"]).await;
+        }
         let whole_chain = select_since(Timestamp::now());
         export_until(&cluster, &whole_chain, "before.cbb", "witnessed_before").await;
         witness.kill().await.unwrap();

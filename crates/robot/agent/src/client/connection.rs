@@ -91,6 +91,8 @@ pub struct ClientConnection<T> {
     lease_request_id: u64,
     /// When this client last tried to reach the agent.
     contact_time: u64,
+    /// Since when the attempts to connect fail with an error that leaves open whether an agent runs.
+    connect_error_time: Option<u64>,
 }
 
 impl<T: Transport> ClientConnection<T> {
@@ -122,6 +124,7 @@ impl<T: Transport> ClientConnection<T> {
             has_lease: false,
             lease_request_id: 0,
             contact_time: clock.get_monotonic_time(),
+            connect_error_time: None,
             clock,
         };
         connection.start_stream();
@@ -430,14 +433,17 @@ impl<T: Transport> ClientConnection<T> {
         for _ in 0..2 {
             if !self.is_connected {
                 use io::ErrorKind::{ConnectionRefused, NotFound};
-                match self.transport.connect() {
-                    Ok(()) => self.start_stream(),
-                    // Any other error leaves open whether an agent runs, and gives up waiting for this client.
-                    Err(error) => {
-                        self.has_lease &= self.is_relay() || matches!(error.kind(), NotFound | ConnectionRefused);
-                        return;
-                    }
+                let (now, result) = (self.clock.get_monotonic_time(), self.transport.connect());
+                let can_agent_run =
+                    result.as_ref().is_err_and(|error| !matches!(error.kind(), NotFound | ConnectionRefused));
+                self.connect_error_time = can_agent_run.then(|| self.connect_error_time.unwrap_or(now));
+                // An agent that this client cannot reach gives up waiting for it.
+                self.has_lease &=
+                    self.is_relay() || self.connect_error_time.is_none_or(|time| now < time + LEASE_DURATION_NS);
+                if result.is_err() {
+                    return;
                 }
+                self.start_stream();
             }
             if self.write_requests().is_ok() {
                 return;

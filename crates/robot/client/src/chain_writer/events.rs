@@ -94,13 +94,17 @@ impl ChainWriter {
                 retained: true,
                 ..Event::default()
             });
-            self.schemas.set_current(event.event_type, schema);
+            self.schemas.set_current(source_id, event.event_type, schema);
         }
         self.declare_late_event(event, source_id, earliest, entry_time);
         self.event_delay = EntryDelay::from_nanoseconds(entry_time.cast_signed().abs_diff(earliest));
         let token = self.append_located_event(event, update);
         if let Some((event_type, schema)) = declared_schema {
-            self.schemas.set_current(event_type, schema);
+            self.schemas.set_current(source_id, event_type, schema);
+        } else if let Some(confirmed_type) = event.event_type.strip_prefix(system::CONFIRMATION_PREFIX)
+            && let Some(event_type) = confirmed_type.strip_prefix(ChannelSchema::TYPE_PREFIX)
+        {
+            self.schemas.set_confirmed(event_type, true);
         }
         if self.location.check_outdated_value(event, update) {
             // No pose or retained value is trusted across an overflow entry.

@@ -205,6 +205,10 @@ impl ChainWriter {
         self.losses.has_undeclared_loss_before(self.signed_watermark)
     }
 
+    pub fn set_schema_program(&mut self, source_id: SourceId, program: &str) {
+        self.schemas.set_program(source_id, program);
+    }
+
     pub fn forget_schemas(&mut self, source_id: SourceId) {
         self.schemas.forget_source(source_id);
     }

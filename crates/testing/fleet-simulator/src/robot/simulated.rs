@@ -252,7 +252,8 @@ impl SimulatedRobot {
         let SealBody { chain, boot, sequence, .. } = *robot.get_head();
         let mut truth = self.world.truth.lock_robot(self.index);
         let previous_boot = truth.boots.last().filter(|previous| previous.chain == chain);
-        let first_sequence = previous_boot.map_or(0, |_| sequence);
+        // The head is the source list, which follows the boot entry.
+        let first_sequence = previous_boot.map_or(0, |_| sequence - 1);
         if let Some(previous) = previous_boot {
             let lost_ranges = SequenceSet::from(vec![SequenceRange::new(first_sequence, SequenceRange::ALL.last)])
                 .subtract(&previous.saved);

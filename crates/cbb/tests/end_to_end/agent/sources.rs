@@ -1,0 +1,85 @@
+//! What answers say about a robot's sources. `cbb-agent` tests their states on a virtual clock.
+
+use std::time::Duration;
+
+use cbb_agent::Recorder;
+use cbb_client::Event;
+use jiff::Timestamp;
+use rustix::time::{ClockId, clock_gettime};
+use serde_json::json;
+
+use super::inputs::start_cluster_with_cart;
+use super::{TIMEOUT, list_reasons_at, start_socket_agent, stop_socket_agent};
+use crate::harness::{TestCluster, list_field};
+use crate::robot_session::*;
+
+fn connect_source(cluster: &TestCluster, source: Option<&str>) -> Recorder {
+    Recorder::connect(&cluster.get_path("agent.sock"), source, TIMEOUT).unwrap()
+}
+
+#[tokio::test]
+async fn names_only_the_client_that_ended_while_the_agent_was_stopped() {
+    let cluster = start_cluster_with_cart().await;
+    let agent = start_socket_agent(&cluster).await;
+    let [planner, _camera] = ["planner", "camera"].map(|name| connect_source(&cluster, Some(name)));
+    for zone in ["dock", "aisle"] {
+        planner.record(&Event { event_type: "drive", zone: Some(zone), ..Event::default() }).unwrap();
+    }
+    stop_socket_agent(agent).await;
+    assert_eq!(planner.record(&Event { event_type: "brake", zone: Some("dock"), ..Event::default() }).unwrap(), None);
+    let time = Timestamp::now();
+    drop(planner);
+    let agent = start_socket_agent(&cluster).await;
+    assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
+    let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time} --zone dock")).await;
+    assert_eq!((&answer["incomplete"][0]["sources"], &answer["elsewhere"]), (&json!(["planner"]), &json!([])));
+    assert_eq!(answer["findings"], json!([]));
+    stop_socket_agent(agent).await;
+}
+
+#[tokio::test]
+async fn lists_a_stamped_line_with_an_interval_that_contains_its_stamp() {
+    let cluster = start_cluster_with_cart().await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "start"})).await;
+    let mut stamps = Vec::new();
+    for delay_ms in [0, 200, 1500] {
+        let (start, stamp, end) = (Timestamp::now(), clock_gettime(ClockId::Boottime), Timestamp::now());
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        agent.send_request(json!({"type": "tick"})).await;
+        let request = json!({"type": "frame", "earliest_ns": Duration::try_from(stamp).unwrap().as_nanos() as u64});
+        let response = agent.send_request(request).await;
+        assert!(response["warning"].is_null(), "{response}");
+        stamps.push((start, end, response));
+    }
+    agent.finish().await;
+    for (start, end, response) in stamps {
+        let answer = run_query(&cluster, &format!("--site plant --from {start} --to {end} --type frame")).await;
+        assert!(list_events(&answer).iter().any(|event| event["hash"] == response["hash"]), "{answer}");
+    }
+}
+
+#[tokio::test]
+async fn keeps_one_value_of_a_default_source_in_force_and_declares_concurrent_writers() {
+    let cluster = start_cluster_with_cart().await;
+    let agent = start_socket_agent(&cluster).await;
+    let record_limit = |recorder: &Recorder, payload: &[u8]| {
+        recorder.record(&Event { event_type: "speed_limit", payload, retained: true, ..Event::default() }).unwrap();
+        recorder.execute_command(cbb_agent::messages::Command::Flush {}, TIMEOUT).unwrap().refused_event_count
+    };
+    let recorders = [(); 2].map(|()| connect_source(&cluster, None));
+    assert_eq!([record_limit(&recorders[0], b"2.0"), record_limit(&recorders[1], b"1.0")], [0, 1]);
+    drop(recorders);
+    stop_socket_agent(agent).await;
+    let agent = start_socket_agent(&cluster).await;
+    let recorder = connect_source(&cluster, None);
+    assert_eq!(record_limit(&recorder, b"0.5"), 0);
+    // The second instant is certainly after the last value.
+    list_reasons_at(&cluster, Timestamp::now(), "").await;
+    let time = Timestamp::now();
+    list_reasons_at(&cluster, time, "").await;
+    let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time}")).await;
+    assert_eq!(list_field(&answer["events"], "type"), ["speed_limit"]);
+    assert_eq!(decode_payload(&answer["events"][0]), b"0.5");
+    stop_socket_agent(agent).await;
+}
