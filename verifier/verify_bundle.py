@@ -746,6 +746,12 @@ Polygon = Annotated[list[Annotated[list[Position], Field(min_length=3)]], Field(
 ZoneMap = dict[str, list[Polygon]]
 
 
+class RegistryGap(JsonObject):
+    id: int = Field(ge=0, lt=2**32)
+    start: I64 | None = Field(default=None, alias="from")
+    end: I64 | None = Field(default=None, alias="to")
+
+
 class Header(JsonObject):
     version: int = Field(default=1, ge=1, le=4)
     fleet: Bytes16
@@ -755,6 +761,7 @@ class Header(JsonObject):
     node_keys: list[Bytes32]
     registry_version: U64
     is_registry_confirmed: bool
+    registry_gaps: list[RegistryGap] = []
     is_fork_absence_confirmed: bool
     context_depth: int = Field(ge=0, le=255)
     omitted_targets: dict[Bytes32, list[U64]] = {}

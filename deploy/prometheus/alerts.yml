@@ -102,7 +102,7 @@ groups:
         expr: max(cbb_control_rolled_back) > 0
         labels: { severity: critical }
         annotations:
-          summary: "The archive has a later control state than the nodes. Recording, enrolment, archiving and retention have stopped."
+          summary: "The nodes were rolled back, and their control state has an open gap. Enrolment, archiving and retention have stopped."
           runbook: the-cluster-was-rolled-back
 
       - alert: CbbSiteOffline

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use cbb_api::{ApiError, ConfigError, ErrorCode};
 use cbb_server::config::NodeConfigError;
@@ -37,9 +38,17 @@ impl BadInput {
     }
 }
 
+static IS_INCOMPLETE: AtomicBool = AtomicBool::new(false);
+
+/// Makes a command that otherwise succeeds exit with [`ExitStatus::Incomplete`].
+pub fn mark_incomplete() {
+    IS_INCOMPLETE.store(true, Ordering::Relaxed);
+}
+
 /// Prints the error of `result`, if any, and returns the exit code.
 pub fn report_result(result: CommandResult) -> ExitCode {
     let status = match result {
+        Ok(ExitStatus::Success) if IS_INCOMPLETE.load(Ordering::Relaxed) => ExitStatus::Incomplete,
         Ok(status) => status,
         // The reader of stdout has what it needs, as in `cbb query | head`.
         Err(error) if is_broken_pipe(&error) => ExitStatus::Success,

@@ -16,6 +16,7 @@ mod event_list;
 mod explain;
 mod export;
 mod findings;
+mod gap;
 mod hold;
 mod log;
 mod login;
@@ -73,6 +74,7 @@ pub enum Command {
     Scrub(scrub::Arguments),
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
+    Gap(gap::Arguments),
     Token(token::Arguments),
     Login(login::Arguments),
     Audit(audit::Arguments),
@@ -148,6 +150,7 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Scrub(arguments) => scrub::run(arguments, context).await,
         Command::Backup(arguments) => backup::run_backup(arguments, context).await,
         Command::Restore(arguments) => backup::run_restore(arguments, context).await,
+        Command::Gap(arguments) => gap::run(arguments, context).await,
         Command::Token(arguments) => token::run(arguments, context).await,
         Command::Login(arguments) => login::run(arguments, context).await,
         Command::Audit(arguments) => audit::run(arguments, context).await,

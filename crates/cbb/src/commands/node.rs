@@ -106,6 +106,16 @@ fn raise_open_file_limit() -> anyhow::Result<()> {
     setrlimit(Resource::Nofile, limit).context("cannot raise the limit on open files")
 }
 
+/// Replaces the process with a new one of the same id, so that no service manager is needed. Returns only an error.
+fn restart_process() -> std::io::Error {
+    use std::os::unix::process::CommandExt;
+    let mut arguments = std::env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    // The link also works after an upgrade has replaced the file.
+    let path = std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into());
+    std::process::Command::new(path).arg0(name).args(arguments).exec()
+}
+
 async fn serve_until_signal(platform: Platform, config: NodeConfig, identity: NodeIdentity) -> CommandResult {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut wait_for_signal = async || tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () };
@@ -124,12 +134,20 @@ async fn serve_until_signal(platform: Platform, config: NodeConfig, identity: No
     };
     server.attach_node(node.clone());
     tracing::info!("started");
-    wait_for_signal().await;
-    tracing::info!("stopping");
+    let needs_restart = tokio::select! {
+        () = wait_for_signal() => false,
+        () = node.control.wait_for_divergence() => true,
+    };
+    tracing::info!(needs_restart, "stopping");
     if timeout(DRAIN_TIMEOUT, server.shut_down()).await.is_err() {
         tracing::warn!(timeout = ?DRAIN_TIMEOUT, "abandoned the requests in progress");
     }
-    timeout(SHUTDOWN_TIMEOUT, node.shut_down()).await.context("the components did not stop")?;
+    let shutdown = timeout(SHUTDOWN_TIMEOUT, node.shut_down()).await;
+    if needs_restart {
+        return Err(restart_process())
+            .context("cannot restart to fetch the voters' control state; start the node again");
+    }
+    shutdown.context("the components did not stop")?;
     tracing::info!("stopped");
     Ok(ExitStatus::Success)
 }

@@ -22,6 +22,18 @@ pub struct Evidence {
     pub robots: Vec<RobotEvidence>,
 }
 
+/// A period of which the recorder has lost changes of its registry, in a rollback or a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RegistryGap {
+    /// The number by which `cbb gap list` shows it.
+    pub id: u32,
+    /// `None` if the start is unknown.
+    pub from: Option<i64>,
+    /// `None` while the gap has no end.
+    pub to: Option<i64>,
+}
+
 /// The part of the evidence that is common to all robots.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,6 +56,9 @@ pub struct EvidenceHeader {
     pub registry_version: u64,
     /// Whether the control plane confirmed that this version was the latest.
     pub is_registry_confirmed: bool,
+    /// The gaps in the registry's history that overlap the window, and for which it is not confirmed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub registry_gaps: Vec<RegistryGap>,
     /// Whether an up-to-date quorum answered for every robot, so that no saved fork is unknown.
     pub is_fork_absence_confirmed: bool,
     /// The number of citation steps from the result for which targets were looked up.

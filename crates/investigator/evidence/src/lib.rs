@@ -60,7 +60,7 @@ pub use citation::{CitationStatus, Delay, EventCitation, OmittedTargets};
 pub use difference::{Change, Difference, EventChange};
 pub use error::{EvidenceError, VerifyError};
 pub use event::Event;
-pub use evidence::{DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Receipt, RobotEvidence};
+pub use evidence::{DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Receipt, RegistryGap, RobotEvidence};
 pub use executor::{Executor, Serial, Threads};
 pub use json::{EventWriter, TimeWriter, format_time, write_citation_array};
 pub use listing::{ContextTargets, list_context_targets};

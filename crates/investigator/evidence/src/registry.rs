@@ -1,11 +1,11 @@
 //! Reads the records of the evidence from the control state.
 
-use cbb_control_state::{ControlState, Robot, Site};
+use cbb_control_state::{ControlState, GapState, Robot, Site};
 use cbb_format::RobotId;
 
 use crate::{
-    ChainRecord, DefectRecord, EvidenceHeader, FindingRecord, Placement, RobotEvidence, RobotRecord, Selection,
-    SiteRecord,
+    ChainRecord, DefectRecord, EvidenceHeader, FindingRecord, Placement, RegistryGap, RobotEvidence, RobotRecord,
+    Selection, SiteRecord,
 };
 
 impl From<&Site> for SiteRecord {
@@ -19,6 +19,19 @@ impl From<&Site> for SiteRecord {
 }
 
 impl EvidenceHeader {
+    /// Confirms the registry if `state` is the latest and has no gap that concerns the times `from..=to`.
+    pub fn confirm_registry(&mut self, state: &ControlState, is_latest: bool, from: i64, to: i64) {
+        // Until an open gap is accepted, a further witness can move its start.
+        let gaps = state
+            .list_gaps()
+            .into_iter()
+            .filter(|gap| gap.affects_registry && (gap.state == GapState::Open || gap.overlaps(from, to)));
+        self.registry_gaps = gaps
+            .map(|gap| RegistryGap { id: gap.id, from: Some(gap.from).filter(|from| *from != i64::MIN), to: gap.to })
+            .collect();
+        self.is_registry_confirmed = is_latest && self.registry_gaps.is_empty();
+    }
+
     /// Creates the header of `selection` on `site`, with a context depth of 1 and nothing confirmed.
     pub fn from_registry(state: &ControlState, site: &Site, selection: Selection) -> Self {
         Self {
@@ -30,6 +43,7 @@ impl EvidenceHeader {
             node_keys: state.nodes.iter().flat_map(|node| node.iter_keys()).map(|key| key.public_key).collect(),
             registry_version: state.registry_version,
             is_registry_confirmed: false,
+            registry_gaps: Vec::new(),
             is_fork_absence_confirmed: false,
             context_depth: 1,
             omitted_targets: Default::default(),

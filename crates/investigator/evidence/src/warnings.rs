@@ -3,7 +3,10 @@
 use cbb_format::{SourceDescription, SourceGuarantee, SourceTimeBasis};
 use cbb_warning::{Warning, WarningKind, format_count, format_names};
 
-use crate::{AnswerSummary, EvidenceHeader};
+use crate::{AnswerSummary, EvidenceHeader, RegistryGap, format_time};
+
+/// A list of warnings must fit in a response header.
+const MAX_NAMED_GAPS: usize = 4;
 
 impl EvidenceHeader {
     /// Returns a warning for each thing that the recorder could not confirm. Searches and explanations have them too.
@@ -13,8 +16,18 @@ impl EvidenceHeader {
             (!self.is_registry_confirmed).then(Warning::from_unconfirmed_registry),
             (!self.is_fork_absence_confirmed).then(|| Warning::new(WarningKind::ForkAbsenceUnconfirmed, fork_message)),
         ];
-        warnings.into_iter().flatten().collect()
+        warnings.into_iter().flatten().chain(self.registry_gaps.iter().take(MAX_NAMED_GAPS).map(describe_gap)).collect()
     }
+}
+
+fn describe_gap(gap: &RegistryGap) -> Warning {
+    let from = gap.from.map_or_else(|| "an unknown time".to_owned(), format_time);
+    let to = gap.to.map(|time| format!(" to {}", format_time(time))).unwrap_or_default();
+    let message = format!(
+        "The recorder has lost its changes from {from}{to} in gap {}, so robots and revocations of that time can be missing.",
+        gap.id
+    );
+    Warning::new(WarningKind::RegistryGap, message)
 }
 
 /// Returns the warning about the requested `types` that no stored event has, if there are any.

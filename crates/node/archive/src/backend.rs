@@ -123,7 +123,8 @@ impl Backend {
         Ok(Self(Location::Shared(Arc::new(store), Some(versions.into()))))
     }
 
-    pub(crate) fn is_shared(&self) -> bool {
+    /// Whether every node reads the same objects.
+    pub fn is_shared(&self) -> bool {
         !matches!(self.0, Location::Private(..) | Location::PrivateStore(_))
     }
 

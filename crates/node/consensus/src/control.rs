@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use cbb_control_state::{Command, ControlState, FindingRecord, Outcome};
+use cbb_control_state::{Command, ControlState, FindingRecord, GapCause, LineageCommand, Outcome, Position};
 use cbb_format::{Finding, FindingKind, NodeId, RobotId};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Peer;
@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use crate::ControlError;
 use crate::contacts::ContactHints;
+use crate::eras::EraCheck;
 use crate::journal::Journal;
 use crate::member::Member;
 use crate::outbox::OUTBOX_FILE_NAME;
@@ -39,12 +40,14 @@ pub struct ControlOptions {
     pub directory: PathBuf,
     /// The nodes to ask for the state when `directory` is empty or very old. It may include this node.
     pub seeds: Vec<Peer>,
+    /// Whether the node is configured with a shared archive, against which its caller then checks the eras.
+    pub has_archive: bool,
 }
 
 impl ControlOptions {
     /// Collects the settings.
     pub fn new(node_id: NodeId, directory: impl Into<PathBuf>, seeds: Vec<Peer>) -> Self {
-        Self { node_id, directory: directory.into(), seeds }
+        Self { node_id, directory: directory.into(), seeds, has_archive: false }
     }
 }
 
@@ -69,7 +72,7 @@ pub struct ControlStatus {
     pub pending_finding_count: usize,
     /// Whether the last write to the control directory failed, or the current one hangs.
     pub is_disk_failing: bool,
-    /// Whether the node has applied changes that the voters have lost. It then applies no more, and confirms no version.
+    /// Whether the node has applied changes that the voters have lost. It then confirms no version, and restarts.
     pub is_diverged: bool,
     /// Why Raft has stopped on the node. Its state then no longer changes.
     pub stop_reason: Option<String>,
@@ -147,8 +150,9 @@ impl Control {
             liveness: Default::default(),
             serving_check: Default::default(),
             store_check: Default::default(),
-            rollback: Default::default(),
-            is_diverged: Default::default(),
+            era_check: EraCheck::new(options.has_archive),
+            queued_positions: Default::default(),
+            divergence: Default::default(),
             proposals: Default::default(),
             snapshot_download: Default::default(),
             stats: Default::default(),
@@ -158,6 +162,7 @@ impl Control {
         // The damaged files are being rewritten, and the node may wait long for its first state.
         control.report_damage();
         control.start_tasks();
+        control.spawn(control.member.clone().handle_divergence(options.directory));
         control.wait_for_version(1).await;
         control.member.update_contacts();
         Ok(control)
@@ -183,6 +188,9 @@ impl Control {
         self.spawn(member.clone().drain_outbox());
         self.spawn(member.clone().manage_placement());
         self.spawn(member.clone().manage_voters());
+        self.spawn(member.clone().run_eras());
+        self.spawn(member.clone().track_continuity());
+        self.spawn(member.clone().report_queued_positions());
     }
 
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
@@ -316,39 +324,46 @@ impl Control {
         self.member.has_caught_up()
     }
 
-    /// Notes that the archive has a state with `number` and `version` that this node lacks.
-    pub fn note_later_archived_state(&self, number: u64, version: u64) {
-        self.member.rollback.archived_number.fetch_max(number, std::sync::atomic::Ordering::Relaxed);
-        self.note_rollback_evidence();
-        if self.member.rollback.archived_version.set(version).is_ok() {
-            self.spawn(self.member.clone().seek_archived_version(version));
+    /// Returns whether the state has been compared with the archive since a majority of the voters last started, or
+    /// there is no archive. The version must be confirmed first. It waits briefly after a start or an election.
+    pub async fn confirm_lineage(&self) -> bool {
+        !self.member.era_check.needs_archive(&self.get_state()) || self.member.wait_for_checked_era().await
+    }
+
+    /// As [`Self::confirm_lineage`], but also without an archive. A checked era has its own range of ids.
+    pub async fn wait_for_checked_era(&self) -> bool {
+        self.member.wait_for_checked_era().await
+    }
+
+    /// Returns for how long this node has known the present era as checked, if it is.
+    pub fn get_checked_duration(&self) -> Duration {
+        self.member.era_check.get_duration()
+    }
+
+    /// Returns once the state has `position`, which `cause` has seen, or a gap for it.
+    pub async fn report_position(&self, position: Position, cause: GapCause) -> Result<(), ControlError> {
+        self.member.report_position(position, cause).await
+    }
+
+    /// As [`Self::report_position`], in the background and until a leader has answered.
+    pub fn queue_position(&self, position: Position, cause: GapCause) {
+        self.member.queued_positions.push(position, cause);
+    }
+
+    /// Records that `witness` refuses the log, which opens a gap if the voters can have been rolled back.
+    pub async fn report_witness_refusal(&self, discriminator: u64, witness: String) -> Result<(), ControlError> {
+        if !self.get_state().has_judged_refusal(discriminator) {
+            let (node, time) = (self.member.id, self.member.platform.clock.get_wall_time());
+            self.propose(Command::Lineage(LineageCommand::ReportRefusal { discriminator, witness, node, time }))
+                .await?;
         }
+        Ok(())
     }
 
-    /// Notes that the archive has no later state, or that this node has no archive. Until then the leader splits no shard.
-    pub fn exclude_rollback(&self) {
-        self.member.rollback.is_excluded.store(true, std::sync::atomic::Ordering::Relaxed);
-        self.note_rollback_evidence();
-    }
-
-    /// Makes [`Self::confirm_no_rollback`] wait until `deadline` for [`Self::note_rollback_evidence`], and fail without it.
-    pub fn require_rollback_evidence(&self, deadline: tokio::time::Instant) {
-        let _ = self.member.rollback.evidence_deadline.set(deadline);
-    }
-
-    /// Notes that this node or a peer has compared its state with the archive's since its start.
-    pub fn note_rollback_evidence(&self) {
-        let _ = self.member.rollback.has_evidence.set(());
-    }
-
-    /// Whether the archive is known to have no later state than this node, whose version must be confirmed first.
-    pub async fn confirm_no_rollback(&self) -> bool {
-        self.member.confirm_no_rollback().await
-    }
-
-    /// Whether `state` records a rollback, or a live majority of the voters lacks a state that the archive has.
-    pub fn is_rolled_back(&self, state: &ControlState) -> bool {
-        self.member.is_rolled_back(state)
+    /// Returns once the node must restart, because it has applied changes that the voters have lost. The next start
+    /// must call [`crate::supersede_diverged_state`] first.
+    pub async fn wait_for_divergence(&self) {
+        self.member.divergence.needs_restart.wait().await;
     }
 
     /// Whether `state` knows each seed. The seeds are kept apart from the data, so otherwise `state` is outdated.

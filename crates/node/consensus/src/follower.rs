@@ -11,17 +11,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::NodeId;
+use cbb_platform::WorkClass;
 use openraft::LogIdOptionExt;
 use openraft::raft::AppendEntriesRequest;
 
 use crate::bootstrap::NO_LEADER;
-use crate::divergence::AppliedPosition;
 use crate::encoding::Frame;
 use crate::member::Member;
-use crate::messages::{Delta, FetchDelta, ReadSnapshot, RpcError, SnapshotOffer};
+use crate::messages::{ConfirmVersion, Delta, FetchDelta, ReadSnapshot, RpcError, SnapshotOffer};
 use crate::raft::LogId;
 use crate::raft::Vote;
-use crate::raft::state_machine::Snapshot;
+use crate::raft::state_machine::{AppliedState, SNAPSHOT_FILE_NAME, Snapshot};
+use crate::resynchronization::AppliedPosition;
 
 /// How long a source holds a request when it has nothing new.
 const LONG_POLL_DURATION: Duration = Duration::from_secs(1);
@@ -78,11 +79,12 @@ impl Member {
         if self.store.get_log_id() != applied.log_id {
             return Ok(());
         }
-        if !matches!(delta, Delta::Unchanged { is_source_current: false } | Delta::Diverged) {
-            self.record_divergence(false)?;
-        }
         match delta {
-            Delta::Diverged => self.record_divergence(true),
+            // The source can be the diverged one, so only a leader decides.
+            Delta::Diverged => Err(match self.call(source, ConfirmVersion(applied), FETCH_TIMEOUT).await? {
+                None => self.note_divergence(source),
+                Some(_) => RpcError::new("the source has changed its verdict"),
+            }),
             Delta::Unchanged { is_source_current: true } => Ok(()),
             Delta::Unchanged { is_source_current: false } => {
                 Err(RpcError::new("the leader does not replicate to the source"))
@@ -160,9 +162,25 @@ impl Member {
             true => self.download_snapshot(source, &offer).await?,
             false => Bytes::new(),
         };
+        if self.is_current_vote(&offer.vote) && self.is_foreign_snapshot(bytes.clone()).await {
+            return Err(self.note_divergence(source));
+        }
         let snapshot = Snapshot { meta: offer.meta, snapshot: bytes };
         let response = self.raft.install_full_snapshot(offer.vote, snapshot).await;
         Ok(response.map_err(RpcError::new)?.vote)
+    }
+
+    /// Whether the installation of the snapshot in `bytes` would discard changes that only this node has.
+    async fn is_foreign_snapshot(&self, bytes: Bytes) -> bool {
+        let state = self.get_state();
+        let compare = move || {
+            let snapshot = AppliedState::decode_snapshot(&bytes, SNAPSHOT_FILE_NAME.as_ref()).ok().flatten();
+            let head = state.get_head();
+            // An unfinished restore has no change of its own.
+            snapshot.is_some_and(|it| head.version <= it.state.version && !it.state.descends_from(&head))
+                && !state.is_being_restored()
+        };
+        self.get_state().lineage.has_eras() && self.platform.run_blocking(WorkClass::Reserved, compare).await
     }
 
     async fn download_snapshot(&self, source: NodeId, offer: &SnapshotOffer) -> Result<Bytes, RpcError> {

@@ -86,7 +86,9 @@ impl Member {
                 let inputs = (state.clone(), health.clone());
                 commands = self.platform.run_blocking(WorkClass::Reserved, move || plan_changes(&state, &health)).await;
                 settled = commands.is_empty().then_some(inputs);
-                commands.retain(|command| !command.assigns_id() || self.can_assign_ids(&self.get_state()));
+                let state = self.get_state();
+                let can_assign_ids = state.lineage.is_checked() && state.find_open_gap().is_none();
+                commands.retain(|command| !command.assigns_id() || can_assign_ids);
             }
             let results = join_all(commands.iter().map(|command| self.change_layout(command.clone()))).await;
             for (command, result) in commands.iter().zip(results) {

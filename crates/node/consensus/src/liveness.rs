@@ -151,8 +151,7 @@ impl Member {
             self.liveness.watch_nodes(&peers);
             for node in peers.into_iter().filter(|node| awaited.insert(*node)) {
                 // The leader must not hand a vote to a node that has yet to fetch the log, or has another one.
-                let is_diverged = self.is_diverged.load(std::sync::atomic::Ordering::Relaxed);
-                let can_vote = self.gate.check_open().is_ok() && self.has_caught_up() && !is_diverged;
+                let can_vote = self.gate.check_open().is_ok() && self.has_caught_up() && !self.is_diverged();
                 let (is_serving, is_unwritable) = (self.is_serving(), self.is_unwritable());
                 let ping = Ping { can_vote, is_serving, is_unwritable, vote: self.log.lock().vote };
                 let ping = self.call(node, ping, LIVENESS_TIMEOUT);

@@ -1,7 +1,6 @@
 //! One node's part of the control plane: its shared state and the dispatch of requests.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,15 +12,18 @@ use openraft::{Instant, ReadPolicy, ServerState};
 
 use crate::contacts::ContactHints;
 use crate::encoding::{decode, encode};
+use crate::eras::EraCheck;
 use crate::journal::Journal;
 use crate::liveness::{LIVENESS_TIMEOUT, Liveness};
 use crate::messages::{self, *};
 use crate::outbox::{LossDeclaration, Outbox};
+use crate::positions::PositionQueue;
 use crate::proposer::ProposalQueue;
 use crate::raft::log_store::Log;
 use crate::raft::state_machine::StateStore;
 use crate::raft::{Raft, StoredMembership, seed_random};
 use crate::recovery::VotingGate;
+use crate::resynchronization::Divergence;
 use crate::transport::Transport;
 use crate::{ControlStatus, Stats};
 
@@ -42,9 +44,9 @@ pub(crate) struct Member {
     pub liveness: Liveness,
     pub serving_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub store_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
-    pub rollback: crate::rollback::RollbackEvidence,
-    /// The latest verdict of [`Member::record_divergence`].
-    pub is_diverged: AtomicBool,
+    pub era_check: EraCheck,
+    pub queued_positions: PositionQueue,
+    pub divergence: Divergence,
     pub proposals: ProposalQueue,
     /// Held while a peer's snapshot is downloaded and installed.
     pub snapshot_download: tokio::sync::Mutex<()>,
@@ -121,7 +123,7 @@ impl Member {
             awaited_peers: self.gate.list_awaited_peers(),
             pending_finding_count: self.outbox.lock().count_findings(),
             is_disk_failing: self.log.is_failing() || self.outbox.is_failing(),
-            is_diverged: self.is_diverged.load(Ordering::Relaxed),
+            is_diverged: self.is_diverged(),
             stop_reason,
         }
     }
@@ -189,7 +191,16 @@ impl Member {
                     let is_diverged = self.contradicts_position(&position, true);
                     respond::<ConfirmVersion>(read_id.map(|read_id| (!is_diverged).then_some(read_id.index())))
                 }
-                Request::ReadLastIndex(ReadLastIndex) => respond::<ReadLastIndex>(self.gate.get_last_index()),
+                Request::ReadLastIndex(ReadLastIndex { needs_continuity }) => {
+                    respond::<ReadLastIndex>(match needs_continuity && !self.era_check.has_run_since_check() {
+                        true => Err(RpcError::new("the node has not confirmed a checked era since its start")),
+                        false => self.gate.get_last_index(),
+                    })
+                }
+                Request::ReadContinuity(ReadContinuity) => {
+                    let position = self.era_check.has_run_since_check().then(|| self.get_applied_position());
+                    respond::<ReadContinuity>(Ok(position))
+                }
                 Request::StoreAnnouncement(StoreAnnouncement { version }) => {
                     respond::<StoreAnnouncement>(Ok(self.store_announcement(version).await))
                 }

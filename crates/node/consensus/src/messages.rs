@@ -12,11 +12,11 @@ use openraft::raft::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::divergence::AppliedPosition;
 use crate::encoding::{decode, encode};
 use crate::outbox::LossDeclaration;
 use crate::raft::{CommandResults, LogId, Proposal, StoredMembership, Types, Vote};
 use crate::recovery::Floor;
+use crate::resynchronization::AppliedPosition;
 use crate::transport::Transport;
 
 /// Why a request got no response. Every request may be retried.
@@ -88,6 +88,7 @@ define_requests! {
     ReadLastIndex => u64,
     StoreAnnouncement => Option<bool>,
     StoreFindings => (),
+    ReadContinuity => Option<AppliedPosition>,
 }
 
 /// Raft's AppendEntries.
@@ -135,7 +136,7 @@ pub(crate) enum Delta {
     },
     Entries(AppendEntriesRequest<Types>),
     Snapshot(SnapshotOffer),
-    /// The sender has applied an entry that the cluster has lost.
+    /// The sender has applied an entry that the source's history lacks.
     Diverged,
 }
 
@@ -168,7 +169,14 @@ pub(crate) struct ConfirmVersion(pub AppliedPosition);
 
 /// Asks a voter for the highest log index that it can have acknowledged.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReadLastIndex;
+pub(crate) struct ReadLastIndex {
+    /// Whether the voter must have run since a checked era.
+    pub needs_continuity: bool,
+}
+
+/// Asks a voter for its position, if it has run since a checked era.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadContinuity;
 
 /// Tells the receiver that the sender is alive. The response is whether the receiver leads a majority.
 #[derive(Serialize, Deserialize)]

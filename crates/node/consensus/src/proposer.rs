@@ -146,10 +146,9 @@ impl Member {
             if self.get_leader().is_some_and(|leader| !self.is_node_live(leader)) {
                 return Err(RpcError::new("the leader does not answer"));
             }
-            let request = ConfirmVersion(self.get_applied_position());
+            let (leader, request) = (self.get_leader().unwrap_or(self.id), ConfirmVersion(self.get_applied_position()));
             let version = self.call_leader(request, CONFIRMATION_TIMEOUT).await?;
-            self.record_divergence(version.is_none())?;
-            let version = version.unwrap_or_default();
+            let version = version.filter(|_| !self.is_diverged()).ok_or_else(|| self.note_divergence(leader))?;
             self.store.wait_for_version(version).await;
             Ok(version)
         };
@@ -163,10 +162,14 @@ impl Member {
     pub async fn confirm_version_without_leader(&self) -> bool {
         let (membership, version) = (self.get_membership(), self.get_state().version);
         // An unapplied membership may never commit.
-        if membership.log_id().is_none_or(|log_id| log_id.index > version) || self.is_diverged.load(Ordering::Relaxed) {
+        if membership.log_id().is_none_or(|log_id| log_id.index > version) || self.is_diverged() {
             return false;
         }
-        let read_index = |voter| async move { (voter, self.call(voter, ReadLastIndex, CONFIRMATION_TIMEOUT).await) };
+        // Until a leader ends it, the era of an old disk still counts as checked.
+        let needs_continuity = self.era_check.needs_archive(&self.get_state());
+        let read_index = |voter| async move {
+            (voter, self.call(voter, ReadLastIndex { needs_continuity }, CONFIRMATION_TIMEOUT).await)
+        };
         let mut replies: FuturesUnordered<_> = membership.voter_ids().map(read_index).collect();
         let (mut confirming_voters, mut is_version_stored) = (BTreeSet::new(), false);
         while let Some((voter, last_index)) = replies.next().await {

@@ -37,10 +37,6 @@ pub(crate) struct Floor {
 }
 
 impl Floor {
-    pub fn reaches_index(&self, index: u64) -> bool {
-        self.last_log_id.is_some_and(|log_id| log_id.index >= index)
-    }
-
     fn merge(self, other: Self) -> Self {
         Self {
             vote: self.vote.into_iter().chain(other.vote).max_by_key(|vote| vote.leader_id),
@@ -224,12 +220,16 @@ impl Member {
         if let Some(vote) = self.gate.check_leader(&request.vote)? {
             return Ok(Err(StreamAppendError::HigherVote(vote)));
         }
+        self.check_append(&request)?;
         self.liveness.record_append();
         let result = self.raft.append_entries(request).await.map_err(RpcError::new)?;
         Ok(result.map_err(Into::into))
     }
 
     pub async fn handle_vote(&self, message: RequestVote) -> Result<VoteResponse<Types>, RpcError> {
+        if self.is_diverged() {
+            return Err(RpcError::new("the node is diverged"));
+        }
         match self.gate.check_vote(&message.request, message.is_pre_vote)? {
             Some(refusal) => Ok(refusal),
             None if message.is_pre_vote => self.raft.pre_vote(message.request).await.map_err(RpcError::new),

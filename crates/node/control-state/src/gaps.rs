@@ -90,12 +90,13 @@ impl GapSummary {
         self.state != GapState::Closed && self.from <= to && self.to.is_none_or(|end| from <= end)
     }
 
-    /// Says what has revealed the gap.
-    pub fn describe_cause(&self) -> String {
+    /// Says what has revealed the gap. A robot's name is only for users of all sites.
+    pub fn describe_cause(&self, names_robot: bool) -> String {
         let witness = match &self.cause {
             GapCause::Restore => return "the cluster was restored without its latest control state".to_owned(),
             GapCause::Archive => "the archive".to_owned(),
-            GapCause::Robot(name) => format!("robot {name}"),
+            GapCause::Robot(name) if names_robot => format!("robot {name}"),
+            GapCause::Robot(_) => "a robot".to_owned(),
             GapCause::Node(name) => format!("node {name}"),
             GapCause::Witness(name) => format!("witness {name}"),
             GapCause::MergedHistory => "an imported disk".to_owned(),
@@ -115,7 +116,7 @@ impl GapSummary {
             GapState::Open => "; import the later disks, restore, or run `cbb gap accept`",
             GapState::Accepted | GapState::Closed => "",
         };
-        format!("gap {}: {}. {losses} from {from}{to} may be missing{advice}", self.id, self.describe_cause())
+        format!("gap {}: {}. {losses} from {from}{to} may be missing{advice}", self.id, self.describe_cause(false))
     }
 }
 

@@ -7,7 +7,7 @@ use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::gaps::Gap;
-use crate::{AccessCommand, Command, ControlState, Enrollment};
+use crate::{AccessCommand, Command, ControlState, Enrollment, RetentionCommand};
 
 /// An enrolment whose time is older than this at its commit was backdated.
 const MAX_PROPOSAL_DELAY_NS: i64 = 60 * cbb_format::NANOSECONDS_PER_SECOND;
@@ -93,9 +93,9 @@ impl Lineage {
         !self.ended_eras.is_empty()
     }
 
-    /// Returns the number of eras that other histories have contributed.
-    pub fn count_merged_eras(&self) -> usize {
-        self.merged_eras.len()
+    /// Whether a majority of the voters has started anew, which is when a rollback can happen.
+    pub fn has_cold_start(&self) -> bool {
+        self.cold_start_time.is_some()
     }
 }
 
@@ -104,7 +104,8 @@ impl Command {
     pub fn is_witnessed(&self) -> bool {
         match self {
             Self::Atomic(commands) => commands.iter().any(Self::is_witnessed),
-            Self::Hold(_) | Self::Retention(_) => true,
+            Self::Hold(_) => true,
+            Self::Retention(command) => !matches!(command, RetentionCommand::RecordExpiry(_)),
             Self::Access(command) => {
                 matches!(command, AccessCommand::RevokeToken { .. } | AccessCommand::UseToken { .. })
             }

@@ -28,8 +28,8 @@ impl Command {
 }
 
 impl StateArchive {
-    /// Says what [`Self::is_rolled_back`] means to an operator.
-    pub const ROLLBACK_MESSAGE: &str = "the nodes' data directories were rolled back: the archive has a later \
+    /// The refusal of an id while [`Self::is_rolled_back`] holds, which only the replay of stored commands can cause.
+    const ROLLBACK_MESSAGE: &str = "the nodes' data directories were rolled back: the archive has a later \
         control state. Robots, holds, revocations and audit entries may be missing until `cbb restore` recovers them";
 
     /// Notes that `command` is applied as part of `version`, or refuses it.

@@ -64,6 +64,17 @@ async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToke
         )));
     }
     check_revocation(state, Credential::Token(token.digest)).await?;
+    // An administrator must be able to end the gap, and a monitor to report it.
+    let is_exempt = matches!(token.grant, Grant::Api { role: Role::Administrator | Role::Monitor, .. });
+    if let Some(gap) =
+        control.get_state().find_open_gap().filter(|gap| !is_exempt && token.created_at <= gap.detected_at)
+    {
+        return Err(build_refusal(format!(
+            "a revocation of this token can have been lost in gap {}, because the cluster was rolled back; \
+             ask an administrator for a new token",
+            gap.id
+        )));
+    }
     if state.node.revocations.get_expiry_time() >= token.expires_at {
         let message = format!("the token expired at {}", format_time(token.expires_at));
         return Err(match state.node.get_confirmed_time() {

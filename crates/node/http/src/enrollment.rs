@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use axum::extract::State;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use cbb_api::ErrorCode;
 use cbb_api::access::{Permission, RobotPlacement};
 use cbb_api::robots::{
@@ -111,7 +113,11 @@ fn describe_enrolled_robot(state: &ControlState, name: &str) -> Result<EnrolledR
     let robot = find_robot(state, name)?;
     let shard = state.shards.get(robot.shard).ok_or_else(|| CommandError::not_found("shard", robot.shard))?;
     let nodes = shard.replicas.iter().filter_map(|node| state.nodes.get(*node));
-    Ok(EnrolledRobot { id: robot.id, nodes: nodes.map(|node| cbb_consensus::get_contact(node)).collect() })
+    Ok(EnrolledRobot {
+        id: robot.id,
+        nodes: nodes.map(|node| cbb_consensus::get_contact(node)).collect(),
+        position_base64: BASE64_STANDARD.encode(cbb_consensus::seal_position(state)),
+    })
 }
 
 /// Enrolls robots whose keys the caller has generated.

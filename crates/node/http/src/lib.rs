@@ -11,6 +11,7 @@ pub mod explain;
 mod extract;
 mod findings;
 mod fleet;
+mod gaps;
 mod health;
 mod history;
 mod listener;
@@ -80,6 +81,7 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         findings::build_routes(),
         fleet::build_routes(),
         backup::build_routes(),
+        gaps::build_routes(),
         history::build_routes(),
         nodes::build_routes(),
         parts::build_routes(),

@@ -10,10 +10,12 @@ use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use cbb_api::degradation::Degradation;
-use cbb_control_state::{Command, ControlState, Outcome};
+use cbb_api::gaps::{UNARCHIVED_HEADER, UnarchivedChange};
+use cbb_control_state::{AccessCommand, Command, ControlState, Outcome};
 use cbb_query::RECEIPT_MARGIN_NS;
 use cbb_server::Node;
 use cbb_server::audit::Act;
+use cbb_server::operations::lineage::record_changes;
 use cbb_warning::Warning;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use serde::Serialize;
@@ -32,18 +34,34 @@ const MAX_REVOCATION_DELAY: Duration = Duration::from_secs(2);
 tokio::task_local! {
     /// The version of the cached state that the handler of this `GET` has used.
     static UNCONFIRMED_VERSION: Cell<Option<u64>>;
+    /// The most important change of this request that has no marker in the archive.
+    static UNARCHIVED_CHANGE: Cell<Option<UnarchivedChange>>;
 }
 
 /// Marks the response to a `GET` that rests on a cached state, so that the client asks another node.
+/// Also marks the response to a change that the archive does not show yet.
 pub(crate) async fn mark_cached_response(request: Request, next: Next) -> Response {
     let is_read = request.method() == Method::GET;
     let respond = async {
         let response = next.run(request).await;
         let version = UNCONFIRMED_VERSION.with(Cell::get).filter(|_| is_read);
         let degradation = version.map(|registry_version| Degradation { has_quorum: true, registry_version });
-        (degradation.map(Degradation::to_headers), response).into_response()
+        let change = UNARCHIVED_CHANGE.with(Cell::get).map(|change| [(UNARCHIVED_HEADER, change.as_str())]);
+        (degradation.map(Degradation::to_headers), change, response).into_response()
     };
-    UNCONFIRMED_VERSION.scope(Cell::new(None), respond).await
+    UNCONFIRMED_VERSION.scope(Cell::new(None), UNARCHIVED_CHANGE.scope(Cell::new(None), respond)).await
+}
+
+/// Returns how much depends on the marker of `command`, if it needs one.
+fn classify_change(command: &Command) -> Option<UnarchivedChange> {
+    match command {
+        Command::Atomic(commands) => commands.iter().filter_map(classify_change).max(),
+        Command::Hold(_)
+        | Command::Retention(_)
+        | Command::RevokeRobotKey { .. }
+        | Command::Access(AccessCommand::RevokeToken { .. }) => Some(UnarchivedChange::Protection),
+        _ => command.is_witnessed().then_some(UnarchivedChange::Registry),
+    }
 }
 
 /// The state of the router, extracted with `State<AppState>`.
@@ -169,10 +187,21 @@ impl AppState {
             .check_id_assignment(&command)
             .await
             .map_err(|cause| HttpError::new(cbb_api::ErrorCode::Unavailable, cause))?;
-        ControlState::clone(&*self.get_confirmed_state().await?).apply(command.clone())?;
+        let mut state = ControlState::clone(&*self.get_confirmed_state().await?);
+        // The lost history can have the same name, with another key or other settings.
+        if let Some(gap) = state.find_open_gap().filter(|_| command.assigns_id()) {
+            return Err(HttpError::new(cbb_api::ErrorCode::Conflict, gap.describe()));
+        }
+        state.apply(command.clone())?;
         self.record_acts(principal, action, acts).await?;
-        let revocation_time = command.find_revocation_time();
+        let (revocation_time, change) = (command.find_revocation_time(), classify_change(&command));
         let outcome = self.node.control.propose(command).await?;
+        if change.is_some()
+            && let Err(cause) = record_changes(&self.node).await
+        {
+            tracing::warn!(action, cause, "cannot write the marker of a change to the archive");
+            let _ = UNARCHIVED_CHANGE.try_with(|previous| previous.set(previous.get().max(change)));
+        }
         if let Some(time) = revocation_time {
             self.wait_for_receipt_margin(time).await;
         }

@@ -25,14 +25,14 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     /// Returns whether the leader or a majority of the voters confirms that this node's state is the latest, and
-    /// the archive has no later one.
+    /// no later one is known outside the cluster.
     pub(crate) async fn confirm_state(&self) -> bool {
         // Either state can lack robots that have recorded.
-        let state = self.control.get_state();
-        if state.state_archive.is_rolled_back || state.is_being_restored() {
-            return false;
-        }
-        self.confirm_version().await && self.control.confirm_no_rollback().await
+        let is_incomplete = || {
+            let state = self.control.get_state();
+            state.is_being_restored() || state.find_open_gap().is_some()
+        };
+        !is_incomplete() && self.confirm_version().await && self.control.confirm_lineage().await && !is_incomplete()
     }
 
     async fn confirm_version(&self) -> bool {

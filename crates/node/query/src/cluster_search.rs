@@ -124,7 +124,11 @@ impl Session {
         let selection = search.selections[0].clone();
         let absent_types = loader.inspect_robots(move |_, robots| selection.list_absent_types(robots)).await;
         let unknown_types = self.list_names_unknown_everywhere(sites, NameField::Type, absent_types).await?;
-        Arc::make_mut(&mut loader.header).unknown_types.clone_from(&unknown_types);
+        let header = Arc::make_mut(&mut loader.header);
+        header.unknown_types.clone_from(&unknown_types);
+        let (from, to) =
+            search.selections.iter().fold((i64::MAX, i64::MIN), |(from, to), it| (from.min(it.from), to.max(it.to)));
+        header.confirm_registry(&self.state, self.is_state_confirmed, from, to);
         let mut answer = loader.finish(cbb_evidence::assemble_unordered).await?;
 
         let is_shared = sites.iter().all(|site| site.time_zone == sites[0].time_zone);

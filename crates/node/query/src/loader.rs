@@ -94,11 +94,13 @@ impl<'a> Loader<'a> {
             max_undated_entries: session.options.count_memory_entries() / 128,
             retention_cutoff: cutoffs.default_cutoff.unwrap_or(i64::MIN),
         };
-        let header = EvidenceHeader {
-            is_registry_confirmed: session.is_state_confirmed,
+        // A loader without a window reads entries of any time.
+        let (from, to) = (selection.from, if selection.to == i64::MIN { i64::MAX } else { selection.to });
+        let mut header = EvidenceHeader {
             is_fork_absence_confirmed: true,
             ..EvidenceHeader::from_registry(&session.state, site, selection)
         };
+        header.confirm_registry(&session.state, session.is_state_confirmed, from, to);
         let mut pending_findings = session.shards.cluster.control.list_pending_findings(None);
         pending_findings.retain(|finding| !session.state.findings.contains(finding));
         Self {

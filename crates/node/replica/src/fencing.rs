@@ -150,8 +150,6 @@ impl Context {
                     shard.epoch <= coordinator_version
                         && shard.replicas.contains(&self.node_id)
                         && self.has_recovered_fences(&state, shard)
-                        // A coordinator that was not rolled back with the voters never learns of the rollback.
-                        && (!state.state_archive.is_rolled_back || robot == shard.recorder_robot)
                 });
             placements.push(if is_accepted { Placement::Durable } else { Placement::Fenced });
             is_accepted

@@ -1,10 +1,7 @@
 //! Settings of the data plane.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
-
-use tokio::sync::SetOnce;
 
 /// Settings of a [`Replica`](crate::Replica).
 #[derive(Debug, Clone)]
@@ -26,8 +23,6 @@ pub struct ReplicaOptions {
     /// How long a connected robot may declare backlog without sending any of it, while its live
     /// segments are saved, before that backlog is reported as a gap.
     pub unserved_backlog_timeout: Duration,
-    /// The node coordinates no write until this is set, which happens once it has checked for a rollback.
-    pub rollback_check: Arc<SetOnce<()>>,
 }
 
 impl ReplicaOptions {
@@ -42,7 +37,6 @@ impl ReplicaOptions {
             backlog_budget_bytes: 64 << 20,
             anti_entropy_interval: Duration::from_secs(2),
             unserved_backlog_timeout: Duration::from_secs(600),
-            rollback_check: Arc::new(SetOnce::from(())),
         }
     }
 }

@@ -34,8 +34,6 @@ pub enum WriteError {
     NotFenced,
     #[error("fewer than {QUORUM_SIZE} replicas saved the segment: {0}")]
     NoQuorum(String),
-    #[error("{}", cbb_control_state::StateArchive::ROLLBACK_MESSAGE)]
-    RolledBack,
     #[error("the archive cannot confirm that the segment is a duplicate")]
     NeedsArchive,
 }
@@ -234,7 +232,6 @@ impl Context {
 
     /// Sends each record to its three replicas, of which this node must be one.
     pub async fn write_records(self: &Arc<Self>, records: Vec<StoredRecord>, priority: Priority) -> PendingWrite {
-        self.options.rollback_check.wait().await;
         let state = self.control.get_state();
         let get_shard = |record: &StoredRecord| {
             state
@@ -250,16 +247,11 @@ impl Context {
             .collect();
         futures::future::join_all(unfenced_shards.values().map(|shard| self.fence_shard(shard))).await;
 
-        let is_rolled_back = self.control.is_rolled_back(&state);
         let mut indexes_by_node = BTreeMap::<NodeId, Vec<usize>>::new();
         let admit_record = |(index, shard): (usize, &Option<&Arc<cbb_control_state::Shard>>)| {
             let shard = shard.ok_or(WriteError::NotReplica(self.node_id))?;
             if !self.is_shard_fenced(shard) {
                 return Err(WriteError::NotFenced);
-            }
-            // The operator may return to the current data directories, so the robots must keep their copies.
-            if is_rolled_back && records[index].get_summary().stream.robot != shard.recorder_robot {
-                return Err(WriteError::RolledBack);
             }
             shard.replicas.iter().for_each(|node| indexes_by_node.entry(*node).or_default().push(index));
             Ok(())

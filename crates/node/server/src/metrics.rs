@@ -127,7 +127,7 @@ fn add_node_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_counter("cbb_log_record_bytes", "Bytes of its log records, before compression.", log.record_bytes.load(Relaxed));
     metrics.add_counter("cbb_log_attestation_failures", "Failed requests to witnesses and timestamp authorities.", log.attestation_failure_count.load(Relaxed));
     metrics.add_gauge("cbb_log_failing_attesters", "Witnesses and timestamp authorities that attest nothing; only the leader counts them.", node.transparency.list_attestation_failures().len() as f64);
-    metrics.add_gauge("cbb_control_rolled_back", "Whether the archive has a later control state than the nodes.", node.control.get_state().state_archive.is_rolled_back.into());
+    metrics.add_gauge("cbb_control_rolled_back", "Whether the history of the control state has an open gap.", node.control.get_state().find_open_gap().is_some().into());
     metrics.add_counter("cbb_panics", "Tasks that panicked.", process::get_panic_count());
     metrics.add_value("process_cpu_seconds", "User and kernel CPU time.", Value::Counter(status.cpu_seconds));
     metrics.add_gauge("process_resident_memory_bytes", "Resident memory.", process::read_memory_bytes("VmRSS") as f64);

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use cbb_consensus::{Control, ControlOptions};
+use cbb_consensus::{Control, ControlOptions, supersede_diverged_state};
 use cbb_format::NodeId;
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
@@ -91,7 +91,11 @@ impl Node {
         identity.install_keys(&mesh);
         let bound_at = tokio::time::Instant::now();
         let seeds = identity.membership.seeds.clone();
-        let control_options = ControlOptions::new(id, config.get_control_directory(), seeds);
+        let control_options = ControlOptions {
+            has_archive: config.archive.is_shared(),
+            ..ControlOptions::new(id, config.get_control_directory(), seeds)
+        };
+        supersede_diverged_state(&platform, &control_options.directory, &config.get_superseded_directory()).await?;
         let control = Control::start(platform.clone(), mesh.clone(), control_options).await?;
         if control.get_state().fleet.id != identity.membership.fleet {
             let message = format!(
@@ -109,10 +113,7 @@ impl Node {
         let store = Store::open(platform.clone(), config.storage.to_options(data_directory, config.memory_mib)).await?;
         let history = History::start(&platform, &config, &control, &store)
             .map_err(|error| NodeConfigError::for_key("archive", error))?;
-        let replica_options = cbb_replica::ReplicaOptions {
-            rollback_check: history.state_archiver.rollback_check.clone(),
-            ..config.ingest.to_options(data_directory, &config.storage)
-        };
+        let replica_options = config.ingest.to_options(data_directory, &config.storage);
         let replica = Replica::start(
             platform.clone(),
             clock.clone(),

@@ -336,7 +336,9 @@ impl Attester {
             evidence: evidence[..evidence.len().min(Finding::MAX_EVIDENCE_BYTES)].to_vec().into(),
             ..Finding::new(FindingKind::WitnessRefusal, context.mesh.get_node_id(), context.get_time(), detail.clone())
         };
-        match context.control.report_finding(finding).await {
+        let discriminator = finding.discriminator;
+        let result = context.control.report_finding(finding).await;
+        match result.and(context.control.report_witness_refusal(discriminator, witness.key.name().to_owned()).await) {
             Ok(()) => detail,
             Err(error) => format!("{detail}; cannot record the finding: {error}"),
         }

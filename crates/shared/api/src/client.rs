@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::degradation::Degradation;
 use crate::error::describe_root_cause;
+use crate::gaps::UnarchivedChange;
 use crate::{ApiError, ClientConfig, ConfigError, ErrorBody, ErrorCode, Response};
 
 /// Delay before each health check of a node that has an outstanding request.
@@ -144,6 +145,7 @@ pub struct Client {
     preferred_index: Arc<AtomicUsize>,
     retry_timeout: Duration,
     handle_cached_response: fn(),
+    handle_unarchived_change: fn(UnarchivedChange),
 }
 
 impl Client {
@@ -175,6 +177,7 @@ impl Client {
             preferred_index: Arc::default(),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             handle_cached_response: || {},
+            handle_unarchived_change: |_| {},
         })
     }
 
@@ -187,6 +190,11 @@ impl Client {
     /// Calls `handle_cached_response` if no node could confirm that the response to a `GET` is current.
     pub fn with_cached_response_handler(self, handle_cached_response: fn()) -> Self {
         Self { handle_cached_response, ..self }
+    }
+
+    /// Calls `handle_unarchived_change` if a change has taken effect without its marker in the archive.
+    pub fn with_unarchived_change_handler(self, handle_unarchived_change: fn(UnarchivedChange)) -> Self {
+        Self { handle_unarchived_change, ..self }
     }
 
     /// Returns the number of configured nodes.
@@ -207,6 +215,7 @@ impl Client {
             preferred_index: Arc::default(),
             retry_timeout: Duration::ZERO,
             handle_cached_response: || {},
+            handle_unarchived_change: |_| {},
         }
     }
 
@@ -278,6 +287,9 @@ impl Client {
             let result = self.try_each_endpoint(request).await;
             if request.method == Method::GET && result.is_ok() && get_degradation(&result).is_some() {
                 (self.handle_cached_response)();
+            }
+            if let Some(change) = result.as_ref().ok().and_then(|it| UnarchivedChange::from_headers(it.headers())) {
+                (self.handle_unarchived_change)(change);
             }
             let retry_timeout = match &result {
                 Err(ApiError::Unreachable { .. }) => self.retry_timeout.min(CONNECT_RETRY_TIMEOUT),
@@ -453,6 +465,7 @@ mod tests {
             preferred_index: Arc::default(),
             retry_timeout: Duration::ZERO,
             handle_cached_response: || {},
+            handle_unarchived_change: |_| {},
         };
         let start = Instant::now();
         assert_eq!(client.fetch_bytes(&Request::get("/v1/sites")).await.unwrap(), "answer");

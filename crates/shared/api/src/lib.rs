@@ -13,6 +13,7 @@ pub mod audit;
 pub mod backup;
 pub mod external;
 pub mod findings;
+pub mod gaps;
 pub mod history;
 mod jobs;
 pub mod log;

@@ -106,6 +106,16 @@ pub struct EnrolledRobot {
     /// The replicas of its shard.
     #[schema(value_type = Vec<Object>)]
     pub nodes: Vec<NodeContact>,
+    /// The position of the control state that has it, which it stores and presents to the nodes.
+    #[serde(default)]
+    pub position_base64: String,
+}
+
+impl EnrolledRobot {
+    /// Returns the position, which is empty if a node of an earlier release has answered.
+    pub fn decode_position(&self) -> Vec<u8> {
+        base64::Engine::decode(&base64::prelude::BASE64_STANDARD, &self.position_base64).unwrap_or_default()
+    }
 }
 
 /// The result of [`EnrollRobots`].

@@ -1,7 +1,7 @@
 //! The protocol between a robot and a node. Each connection carries one lane.
 //!
-//! The TLS key identifies the robot. It sends [`RobotMessage::Hello`] first, and need not wait for
-//! a reply before it sends more. A node answers every segment with `Saved` or `Refused`, in any order.
+//! The TLS key identifies the robot. It sends [`RobotMessage::Hello`] first, or right after its position, and need
+//! not wait for a reply before it sends more. A node answers every segment with `Saved` or `Refused`, in any order.
 
 use std::io;
 use std::num::NonZeroU32;
@@ -15,7 +15,11 @@ use tokio::io::{ReadHalf, WriteHalf};
 use crate::{FrameReader, FrameWriter, TlsIdentity, TlsStream};
 
 /// The ALPN name of this protocol version.
-pub(crate) const PROTOCOL: &[u8] = b"cbb-robot/1";
+pub(crate) const PROTOCOL: &[u8] = b"cbb-robot/2";
+/// Version 1 lacks the `Position` messages. A node sends one only to a robot that has sent one.
+pub(crate) const VERSION_1_PROTOCOL: &[u8] = b"cbb-robot/1";
+/// The limit on a sealed position.
+pub const MAX_POSITION_BYTES: usize = 4096;
 /// The limit on one frame.
 pub const MAX_FRAME_BYTES: usize = MAX_SEGMENT_BYTES + 1024;
 /// A node closes a connection on which nothing arrives for this long.
@@ -74,6 +78,9 @@ pub enum RobotMessage {
     },
     /// Sent on the live lane after connecting, and every few seconds while there is backlog.
     Holdings(Holdings),
+    /// The sealed position of the control state that the robot stores, which is empty if it has none. Sent on the live
+    /// lane before `Hello`, and again after it has changed.
+    Position(Vec<u8>),
 }
 
 /// Why a segment was not saved.
@@ -125,6 +132,9 @@ pub enum NodeMessage {
     Rejected { cause: String },
     /// Replaces the limit on this live connection. It follows each `Time`, and the first message after a change.
     Throttle(Option<Throttle>),
+    /// The robot should store `position` if it still has `replaced`, which the cluster has or has recorded as lost. With
+    /// `is_other_history`, the epochs of earlier placements no longer count.
+    Position { replaced: Vec<u8>, position: Vec<u8>, is_other_history: bool },
 }
 
 /// Splits a connection into its framed halves.
@@ -133,7 +143,7 @@ pub fn split_connection(stream: TlsStream) -> (Reader, Writer) {
     (FrameReader::new(input, MAX_FRAME_BYTES), FrameWriter::new(output))
 }
 
-/// Connects to `node` and sends `Hello`. The caller applies a timeout.
+/// Connects to `node` without a position, which every version allows, and sends `Hello`. The caller applies a timeout.
 pub async fn connect(
     platform: &Platform,
     identity: &TlsIdentity,
@@ -141,9 +151,36 @@ pub async fn connect(
     fleet: FleetId,
     lane: Lane,
 ) -> io::Result<(Reader, Writer)> {
+    open_connection(platform, identity, node, VERSION_1_PROTOCOL, &[RobotMessage::Hello { fleet, lane }]).await
+}
+
+/// As [`connect`] for the live lane, and presents `position`. Also returns whether the node takes positions.
+pub async fn connect_with_position(
+    platform: &Platform,
+    identity: &TlsIdentity,
+    node: &NodeContact,
+    fleet: FleetId,
+    position: Vec<u8>,
+) -> io::Result<((Reader, Writer), bool)> {
+    let messages = [RobotMessage::Position(position), RobotMessage::Hello { fleet, lane: Lane::Live }];
+    match open_connection(platform, identity, node, PROTOCOL, &messages).await {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+            Ok((connect(platform, identity, node, fleet, Lane::Live).await?, false))
+        }
+        result => Ok((result?, true)),
+    }
+}
+
+async fn open_connection(
+    platform: &Platform,
+    identity: &TlsIdentity,
+    node: &NodeContact,
+    protocol: &[u8],
+    messages: &[RobotMessage],
+) -> io::Result<(Reader, Writer)> {
     let stream = platform.network.connect(&node.address).await?;
-    let (reader, mut writer) = split_connection(identity.connect(stream, PROTOCOL, &node.public_keys).await?);
-    writer.queue_frame(&RobotMessage::Hello { fleet, lane }, None);
+    let (reader, mut writer) = split_connection(identity.connect(stream, protocol, &node.public_keys).await?);
+    messages.iter().for_each(|message| writer.queue_frame(message, None));
     writer.flush().await?;
     Ok((reader, writer))
 }

@@ -31,6 +31,8 @@ pub enum WarningKind {
     RobotsNotSealed,
     /// The registry can be outdated.
     RegistryUnconfirmed,
+    /// A rollback or a restore has lost changes of the registry in the answer's period.
+    RegistryGap,
     /// Too few replicas answered to rule out a saved fork.
     ForkAbsenceUnconfirmed,
     /// A version 1 bundle leaves out a robot that can have been in the area.
@@ -90,6 +92,7 @@ impl WarningKind {
             Self::RobotsIncomplete
             | Self::RobotsNotSealed
             | Self::RegistryUnconfirmed
+            | Self::RegistryGap
             | Self::ForkAbsenceUnconfirmed
             | Self::UnlocatedRobotsOmitted
             | Self::PathWithoutCoverage

@@ -101,6 +101,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         Some(invitation) => enroll_with_token(&Client::new(&invitation)?, &arguments).await?,
         None => enroll_as_operator(&context.create_client()?, &arguments).await?,
     };
+    RobotDirectory::new(&Platform::system(), &arguments.robot_dir)
+        .initialize_position(&enrolled.decode_position())
+        .map_err(classify_client_error)?;
     enrollment.complete(enrolled.nodes, RobotOptions::default()).map_err(classify_client_error)?;
     println!("Enrolled {:?} at site {:?} with key {}.", robot.name, robot.site, enrollment.public_key.get_id());
     Ok(ExitStatus::Success)

@@ -1,6 +1,6 @@
 //! The control state and the audit log after a restore or a rollback.
 
-mod undetected_rollbacks;
+mod gaps;
 
 use super::formats::copy_files;
 use super::*;
@@ -283,102 +283,6 @@ async fn start_with_old_directories() -> TestCluster {
 }
 
 #[tokio::test]
-async fn rolled_back_cluster_leaves_new_events_on_the_robots() {
-    let cluster = start_with_old_directories().await;
-    restart_nodes(&cluster, swap_with_old_directory).await;
-    let is_reported = async || cluster.run("status").await.stdout.contains("rolled back").then_some(());
-    wait_until("the status has the problem", is_reported).await;
-    let start = Timestamp::now();
-    let output = run_agent(&cluster, "cart", "--drain-timeout 2", &json!({"type": "brake"}).to_string()).await;
-    assert_eq!(output.status, 3, "{output:?}");
-    cluster.run("robot salvage cart").await.assert_error(1, "rolled back");
-
-    restart_nodes(&cluster, swap_with_old_directory).await;
-    let answer = run_query(&cluster, &close_window(&cluster, start, &["cart"]).await).await;
-    assert_eq!(list_types(&answer["events"]), ["brake"]);
-}
-
-#[tokio::test]
-async fn majority_that_is_behind_the_archive_acknowledges_nothing_without_a_leader() {
-    let cluster = start_with_old_directories().await;
-    cluster.nodes.stop().await.unwrap();
-    for (options, expected_status) in [("--drain-timeout 10", 3), ("", 0)] {
-        // The second round has the current directories again.
-        for index in 0..2 {
-            swap_with_old_directory(cluster.nodes.get_node_data_directory(index));
-            cluster.nodes.start_node(index).await.unwrap();
-        }
-        let output = run_agent(&cluster, "cart", options, &json!({"type": "brake"}).to_string()).await;
-        assert_eq!(output.status, expected_status, "{output:?}");
-        cluster.nodes.stop().await.unwrap();
-    }
-}
-
-/// The nodes' disks and all their inputs are the same as if the cluster had been stopped since the copies were made.
-#[tokio::test]
-#[should_panic(expected = "the rolled-back cluster acknowledged an event")]
-async fn known_issue_rolled_back_cluster_without_an_archive_acknowledges_events() {
-    let cluster = start_with_robots(NO_ARCHIVE, &["cart", "door"]).await;
-    save_data_directories(&cluster).await;
-    record_with(&cluster, "door", "", &[json!({"type": "open"})]).await;
-    roll_back_data_directories(&cluster).await;
-    let output = run_agent(&cluster, "cart", "--drain-timeout 150", &json!({"type": "brake"}).to_string()).await;
-    assert_ne!(output.status, 0, "the rolled-back cluster acknowledged an event");
-}
-
-/// Follows "The cluster was rolled back" of the runbook.
-#[tokio::test]
-async fn return_to_the_current_directories_merges_the_events_of_an_undetected_rollback() {
-    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
-    let incident = Incident::record(&cluster, &create_events("lidar")).await;
-    save_data_directories(&cluster).await;
-    cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_success();
-    enroll_robot(&cluster, "door").await;
-    record_with(&cluster, "door", "", &[]).await;
-    let start = Timestamp::now();
-    record_with(&cluster, "cart", "", &[json!({"type": "before"})]).await;
-    restart_nodes(&cluster, swap_with_old_directory).await;
-    record_with(&cluster, "cart", "", &[json!({"type": "during"})]).await;
-    let end = Timestamp::now();
-    cluster.run("retention set --type lidar --max-age 1s").await.assert_success();
-    // The pass then also moves the new event from `store` to `cold`.
-    wait_until("every event is older than the rule", async || {
-        (Timestamp::now().duration_since(end).as_secs() >= 3).then_some(())
-    })
-    .await;
-    let expire = async || (run_job(&cluster, "retention apply", "redacted_events").await > 0).then_some(());
-    wait_until("the cluster without the hold has deleted the incident", expire).await;
-
-    restart_nodes(&cluster, swap_with_old_directory).await;
-    let selection = close_window(&cluster, start, &["cart", "door"]).await;
-    let agent = RunningAgent::start(&cluster, "cart", "");
-    let is_lost = async || list_reasons(&run_query(&cluster, &selection).await) == ["cart recorder_loss"];
-    wait_until("the loss is named", async || is_lost().await.then_some(())).await;
-    agent.finish().await;
-    for index in [0, 0, 1, 1, 2, 2] {
-        cluster.run(&format!("node safe-to-stop node-{} --wait 1m", index + 1)).await.assert_success();
-        cluster.nodes.stop_node(index).await.unwrap();
-        let directory = cluster.nodes.get_node_data_directory(index);
-        for name in ["store", "cold"] {
-            let paths = [directory.join(name), directory.with_extension("old").join(name)];
-            paths.iter().for_each(|path| std::fs::create_dir_all(path).unwrap());
-            swap_paths(&paths[0], &paths[1]);
-        }
-        cluster.nodes.start_node(index).await.unwrap();
-        cluster.nodes.wait_until_ready().await.unwrap();
-        wait_until("no copy is missing", async || {
-            (cluster.run("status --format json").await.parse_json()["missing_copies"]["event_count"] == 0).then_some(())
-        })
-        .await;
-    }
-    let answer = run_query(&cluster, &selection).await;
-    assert_eq!(list_types(&answer["events"]), ["before", "during"]);
-    assert_eq!(answer["incomplete"], json!([]));
-    wait_until_logged(&cluster, &selection).await;
-    incident.assert_unchanged(&cluster).await;
-}
-
-#[tokio::test]
 async fn archives_nothing_while_a_node_uses_a_copy_of_the_archive() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
     record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
@@ -438,10 +342,13 @@ async fn retention_pauses_for_a_week_after_a_witness_has_shown_a_rollback() {
     advance_clocks(&cluster, 5).await;
     // The archive makes the scheduled passes observable, and must not reveal the rollback.
     cluster.nodes.stop().await.unwrap();
-    list_state_copies(&cluster).iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    let markers = find_files(&cluster, "/positions/").into_iter().map(|(_, path)| path);
+    markers.chain(list_state_copies(&cluster)).for_each(|path| std::fs::remove_file(path).unwrap());
     roll_back_data_directories(&cluster).await;
     let is_refused = async || list_finding_kinds(&cluster).await.iter().any(|kind| kind == "witness_refusal");
     wait_until("the witness refuses", async || is_refused().await.then_some(())).await;
+    super::identity::wait_for_problem(&cluster, "witness insurer has seen").await;
+    cluster.run("gap accept 1 --reason overwritten").await.assert_success();
 
     advance_clocks(&cluster, 8).await;
     super::retention::wait_for_scheduled_retention(&cluster).await;
@@ -502,29 +409,24 @@ async fn rollback_that_loses_only_events_is_reported() {
 }
 
 #[tokio::test]
-async fn rollback_to_after_the_latest_state_copy_acknowledges_nothing_until_a_restore() {
+async fn rollback_to_after_the_latest_state_copy_is_reported_and_a_restore_keeps_its_events() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
     wait_until("the state is archived", async || list_state_copies(&cluster).pop()).await;
-    let read_markers = || {
-        Vec::from_iter(
-            find_files(&cluster, "/progress/")
-                .into_iter()
-                .filter(|(_, path)| !path.to_str().unwrap().contains('#'))
-                .filter_map(|(_, path)| std::fs::read(path).ok()),
-        )
+    let find_last_marker = || {
+        let paths = find_files(&cluster, "/positions/").into_iter().map(|(_, path)| path);
+        paths.filter(|path| !path.to_str().unwrap().contains('#')).max()
     };
     // A copy from after the snapshot would show the rollback by itself.
     wait_until("only a marker is later than the snapshot", async || {
         let copies = list_state_copies(&cluster);
         cluster.nodes.stop().await.unwrap();
-        let markers = read_markers();
+        let marker = find_last_marker();
         (0..3).for_each(|index| {
             _ = std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(index).with_extension("old"))
         });
         save_data_directories(&cluster).await;
         record_with(&cluster, "cart", "", &[json!({"type": "lost"})]).await;
-        wait_until("a marker is written", async || read_markers().iter().any(|it| !markers.contains(it)).then_some(()))
-            .await;
+        wait_until("a marker is written", async || (find_last_marker() > marker).then_some(())).await;
         cluster.nodes.stop().await.unwrap();
         (list_state_copies(&cluster) == copies).then_some(())
     })
@@ -533,8 +435,7 @@ async fn rollback_to_after_the_latest_state_copy_acknowledges_nothing_until_a_re
     let is_reported = async || cluster.run("status").await.stdout.contains("rolled back").then_some(());
     wait_until("the status has the problem", is_reported).await;
     let start = Timestamp::now();
-    let output = run_agent(&cluster, "cart", "--drain-timeout 2", &json!({"type": "brake"}).to_string()).await;
-    assert_eq!(output.status, 3, "{output:?}");
+    record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
 
     cluster.run("backup --output backup").await.assert_success();
     cluster.nodes.stop().await.unwrap();

@@ -1,11 +1,9 @@
 //! A rollback of the voters that leaves out a follower.
 
 use super::formats::copy_files;
-use super::identity::wait_for_problem;
 use super::*;
-use crate::operations::backup::restore_cluster;
 use crate::operations::list_nodes;
-use crate::robot_session::{enroll_robot, run_agent};
+use crate::robot_session::{enroll_robot, run_agent, select_since};
 
 /// One site for each robot gives each node shards, and robots that connect to it first.
 const ROBOTS: [&str; 4] = ["north", "south", "east", "west"];
@@ -39,7 +37,7 @@ async fn start_nodes(cluster: &TestCluster, indexes: impl Iterator<Item = usize>
     futures::future::try_join_all(indexes.map(|index| cluster.nodes.start_node(index))).await.unwrap();
 }
 
-/// Starts the other nodes from their snapshots while the follower is paused, and resumes it once they have a leader.
+/// Starts the other nodes from their snapshots while the follower is paused, and waits until they have a leader.
 async fn roll_back_voters(cluster: &TestCluster, follower_index: usize) {
     cluster.nodes.pause_node(follower_index).unwrap();
     let voter_indexes = (0..4).filter(|index| *index != follower_index);
@@ -52,65 +50,50 @@ async fn roll_back_voters(cluster: &TestCluster, follower_index: usize) {
     start_nodes(cluster, voter_indexes).await;
     let command = "token create alice --role auditor";
     wait_until("the voters commit", async || (cluster.run(command).await.status == 0).then_some(())).await;
-    cluster.nodes.resume_node(follower_index).unwrap();
 }
 
-/// Waits until the follower reports its divergence, and a voter lists the rollback.
-async fn wait_for_rollback_report(cluster: &TestCluster, follower_index: usize) {
-    crate::node_faults::wait_for_problem(cluster, follower_index, "the voters lack").await;
-    let voter = cluster.nodes.client().with_single_endpoint((follower_index + 1) % 4);
-    wait_until("the voters have recorded the rollback", async || {
-        let findings: Value = voter.get_json("/v1/findings").await.ok()?;
-        findings.to_string().contains("rolled back").then_some(())
-    })
-    .await;
+async fn query_node(cluster: &TestCluster, index: usize, from: Timestamp) -> Option<Value> {
+    let query = json!({"selection": {"site": "plant", "from": from.to_string(), "to": Timestamp::now().to_string()}});
+    cluster.nodes.client().with_single_endpoint(index).post_json("/v1/query", &query).await.ok()
 }
 
 #[tokio::test]
-async fn follower_with_a_later_state_is_reported_and_acknowledges_nothing_until_a_restore() {
-    let (cluster, follower_index) = start_with_snapshots().await;
+async fn follower_with_a_later_state_resynchronizes_and_returns_its_robots_and_holds() {
     let start = Timestamp::now();
-    roll_back_voters(&cluster, follower_index).await;
-    wait_for_rollback_report(&cluster, follower_index).await;
-    let event = json!({"type": "brake"}).to_string();
-    let runs = ROBOTS.map(|name| run_agent(&cluster, name, "--drain-timeout 3", &event));
-    for output in futures::future::join_all(runs).await {
-        assert_eq!(output.status, 3, "{output:?}");
-    }
-
-    cluster.run("backup --output backup").await.assert_success();
-    cluster.nodes.stop().await.unwrap();
-    restore_cluster(&cluster).await;
-    for name in ROBOTS {
-        record_with(&cluster, name, "", &[]).await;
-        let selection = crate::robot_session::select_since(start).replace("plant", name);
-        assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["brake"]);
-    }
-}
-
-#[tokio::test]
-async fn running_follower_is_no_evidence_against_a_rollback_of_the_voters() {
     let (cluster, follower_index) = start_with_snapshots().await;
+    cluster.run(&format!("hold create claim {}", select_since(start))).await.assert_success();
+    let follower = cluster.nodes.client().with_single_endpoint(follower_index);
+    let holds: Value = follower.get_json("/v1/holds").await.unwrap();
+    // Only the follower can then show the rollback.
     std::fs::rename(cluster.get_path("mount"), cluster.get_path("volume")).unwrap();
     roll_back_voters(&cluster, follower_index).await;
-    wait_for_problem(&cluster, "the voters lack").await;
-    let time = Timestamp::now().to_string();
-    let query = json!({"selection": {"site": "plant", "from": time, "to": time}});
+    cluster.nodes.resume_node(follower_index).unwrap();
+
+    wait_until("the follower lists the rollback, and the voters have its hold", async || {
+        let findings: Value = follower.get_json("/v1/findings").await.ok()?;
+        let voter = cluster.nodes.client().with_single_endpoint((follower_index + 1) % 4);
+        let has_hold = voter.get_json::<Value>("/v1/holds").await.ok()? == holds;
+        (findings.to_string().contains("rolled back") && has_hold).then_some(())
+    })
+    .await;
+    assert!(cluster.run("robot list").await.assert_success().stdout.contains("forklift"));
+    // A node that kept running is no evidence that the archive has no later state.
     for index in 0..4 {
-        let client = cluster.nodes.client().with_single_endpoint(index);
-        let answer: Value = client.post_json("/v1/query", &query).await.unwrap();
+        let answer = wait_until("the node answers", async || query_node(&cluster, index, Timestamp::now()).await).await;
         assert_eq!(answer["registry_confirmed"], false, "index={index}");
     }
-}
+    let event = json!({"type": "brake"}).to_string();
+    for output in futures::future::join_all(ROBOTS.map(|name| run_agent(&cluster, name, "", &event))).await {
+        assert_eq!(output.status, 0, "{output:?}");
+    }
 
-#[tokio::test]
-#[should_panic(expected = "the follower omits the rollback")]
-async fn known_issue_findings_of_a_diverged_follower_omit_the_rollback() {
-    let (cluster, follower_index) = start_with_snapshots().await;
-    roll_back_voters(&cluster, follower_index).await;
-    wait_for_rollback_report(&cluster, follower_index).await;
-    let follower = cluster.nodes.client().with_single_endpoint(follower_index);
-    let findings: Value =
-        wait_until("the follower answers", async || follower.get_json("/v1/findings").await.ok()).await;
-    assert!(findings.to_string().contains("rolled back"), "the follower omits the rollback: {findings}");
+    std::fs::rename(cluster.get_path("volume"), cluster.get_path("mount")).unwrap();
+    wait_until("the follower serves the archived event", async || {
+        (list_types(&query_node(&cluster, follower_index, start).await?["events"]) == ["lift"]).then_some(())
+    })
+    .await;
+    for name in ROBOTS {
+        let selection = select_since(start).replace("plant", name);
+        assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["brake"]);
+    }
 }

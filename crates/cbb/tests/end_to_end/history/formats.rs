@@ -95,9 +95,9 @@ async fn write_fixture() {
     restart_nodes(&cluster, |_| ()).await;
     let find_marker = async || {
         record_with(&cluster, "cart", "", &[]).await;
-        find_files(&cluster, "/progress/").pop()
+        find_files(&cluster, "/positions/").pop()
     };
-    crate::harness::wait_until("the archive has a progress marker", find_marker).await;
+    crate::harness::wait_until("the archive has a marker of a position", find_marker).await;
     record_with(&cluster, "cart", "", &[create_event("unflushed", 0)]).await;
     let selection = close_window(&cluster, start, &["cart"]).await;
     wait_until_logged(&cluster, &selection).await;

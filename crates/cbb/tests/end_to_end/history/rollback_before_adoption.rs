@@ -47,7 +47,7 @@ async fn is_registry_confirmed(cluster: &TestCluster, index: usize) -> bool {
 }
 
 #[tokio::test]
-async fn rollback_to_before_the_adoption_acknowledges_nothing() {
+async fn rollback_to_before_the_adoption_is_reported_and_keeps_recording() {
     let cluster = roll_back_cluster(["before"; 3]).await;
     record_with(&cluster, "cart", "--offline", &[json!({"type": "brake"})]).await;
     // The nodes cannot adopt the archive again while one of them objects.
@@ -55,7 +55,7 @@ async fn rollback_to_before_the_adoption_acknowledges_nothing() {
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("../../mount", "../../missing")).unwrap();
     start_nodes(&cluster).await;
     wait_for_problem(&cluster, "rolled back").await;
-    assert_eq!(run_agent(&cluster, "cart", "--drain-timeout 2", "").await.status, 3);
+    assert_eq!(run_agent(&cluster, "cart", "", "").await.status, 0);
     assert!(!is_registry_confirmed(&cluster, 0).await);
 }
 

@@ -66,6 +66,7 @@ pub fn create_header(selection: Selection) -> EvidenceHeader {
         node_keys: vec![derive_key("node").get_public_key()],
         registry_version: 1,
         is_registry_confirmed: true,
+        registry_gaps: Vec::new(),
         is_fork_absence_confirmed: true,
         context_depth: 1,
         omitted_targets: Default::default(),

@@ -47,16 +47,8 @@ impl Log {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
     }
 
-    pub fn has_entry(&self, index: u64) -> bool {
-        self.entries.contains_key(&index)
-    }
-
-    /// Returns the index and the id of the last proposal up to `max_index`.
-    pub fn find_last_proposal(&self, max_index: u64) -> Option<(u64, u128)> {
-        self.entries.range(..=max_index).rev().find_map(|(index, entry)| match &entry.payload {
-            EntryPayload::Normal(proposal) => Some((*index, proposal.id)),
-            _ => None,
-        })
+    pub fn get_entry_id(&self, index: u64) -> Option<LogId> {
+        self.entries.get(&index).map(|entry| entry.log_id)
     }
 
     /// Whether the log holds `id` or starts right after it.

@@ -113,6 +113,9 @@ impl AppliedState {
     }
 
     fn apply_entry(&mut self, entry: Entry) -> io::Result<CommandResults> {
+        if matches!(entry.payload, EntryPayload::Blank) {
+            self.state.end_era();
+        }
         self.log_id = Some(entry.log_id);
         self.state.version = entry.log_id.index;
         match entry.payload {

@@ -1,57 +1,108 @@
-//! What the nodes do between their start and the check for a rollback.
+//! Eras, their checks, and nodes that were not rolled back with the voters.
 
-use cbb_control_state::Command;
 use cbb_control_state::placement::PlacementSettings;
+use cbb_control_state::{Command, GapCause, LineageCommand};
 
 use crate::cluster::*;
 
+/// Does what a node does once it has read the archive.
+async fn check_era(cluster: &Cluster) {
+    let control = cluster.get_control(1);
+    let era = control.get_state().lineage.get_current_era().unwrap();
+    control.propose(Command::Lineage(LineageCommand::CheckEra { era, is_inherited: false })).await.unwrap();
+}
+
+async fn start_with_archive(node_count: u32, seed: u64) -> Cluster {
+    let cluster = Cluster::start(node_count, seed).await;
+    cluster.get_control(1).propose(Command::AdoptArchive { id: 1 }).await.unwrap();
+    sleep_seconds(2).await;
+    cluster
+}
+
+async fn restart_nodes(cluster: &mut Cluster, ids: &[u32]) {
+    ids.iter().for_each(|id| cluster.crash_node(*id));
+    ids.iter().for_each(|id| cluster.start_node(*id));
+    sleep_seconds(10).await;
+}
+
 #[tokio::test(start_paused = true)]
-async fn leader_splits_no_shard_until_it_has_excluded_a_rollback() {
-    let cluster = Cluster::start(3, 1).await;
-    let (site, control) = (cluster.create_site(1, "plant").await.unwrap(), cluster.get_control(1));
+async fn era_inherits_the_check_only_from_a_majority_that_kept_running() {
+    for seed in 1..=4 {
+        let mut cluster = start_with_archive(3, seed).await;
+        let first_era = cluster.get_control(1).get_state().lineage.get_current_era();
+        for id in 1..=3 {
+            cluster.crash_node(id);
+            sleep_seconds(5).await;
+            cluster.start_node(id);
+            sleep_seconds(5).await;
+            assert!(cluster.get_control(id).confirm_lineage().await, "seed={seed} id={id}");
+        }
+        assert_ne!(cluster.get_control(1).get_state().lineage.get_current_era(), first_era);
+
+        restart_nodes(&mut cluster, &[1, 2, 3]).await;
+        let control = cluster.get_control(1);
+        assert!(control.confirm_version().await.is_ok() && !control.confirm_lineage().await, "seed={seed}");
+        assert!(!control.confirm_version_without_leader().await, "seed={seed}");
+        check_era(&cluster).await;
+        assert!(control.confirm_lineage().await, "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_splits_no_shard_in_an_unchecked_era() {
+    let mut cluster = start_with_archive(3, 1).await;
+    let site = cluster.create_site(1, "plant").await.unwrap();
+    restart_nodes(&mut cluster, &[1, 2, 3]).await;
     let settings = PlacementSettings { min_shard_load: 100, max_shard_load: 100, ..Default::default() };
-    let [first, second] = [100, 101].map(|index| build_enrollment(site, index));
-    for command in [Command::AdoptArchive { id: 1 }, first, second, Command::SetPlacementSettings(settings)] {
+    let ([first, second], control) = ([100, 101].map(|index| build_enrollment(site, index)), cluster.get_control(1));
+    for command in [first, second, Command::SetPlacementSettings(settings)] {
         control.propose(command).await.unwrap();
     }
     sleep_seconds(10).await;
     assert_eq!(control.get_state().shards.iter().count(), 1);
-    cluster.iter_controls().for_each(|control| control.exclude_rollback());
+    check_era(&cluster).await;
     wait_until("the shard is split", || control.get_state().shards.iter().count() == 2).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_majority_whose_logs_lack_the_archived_state_is_rolled_back() {
-    for (live_count, is_in_logs, expected) in [(3, false, true), (3, true, false), (2, false, false)] {
-        let mut cluster = Cluster::start(5, 1).await;
-        let version = cluster.assert_convergence().await.version;
-        (1..=5).for_each(|id| cluster.crash_node(id));
-        (1..=live_count).for_each(|id| cluster.start_node(id));
+async fn cut_off_node_reports_a_position_only_if_the_leader_lacks_it() {
+    for is_rolled_back in [false, true] {
+        let mut cluster = Cluster::start(3, 1).await;
+        cluster.assert_convergence().await;
+        let disks = [1, 2, 3].map(|id| (id, cluster.copy_disk(id)));
+        cluster.isolate_node(3);
         sleep_seconds(5).await;
-        let control = cluster.get_control(1);
-        control.note_later_archived_state(1, if is_in_logs { version } else { version + 10 });
-        sleep_seconds(5).await;
-        assert_eq!(
-            control.is_rolled_back(&control.get_state()),
-            expected,
-            "live_count={live_count} is_in_logs={is_in_logs}"
-        );
+        cluster.create_site(1, "plant").await.unwrap();
+        let position = cluster.get_control(1).get_state().get_position();
+        for (id, disk) in disks.into_iter().filter(|_| is_rolled_back) {
+            cluster.crash_node(id);
+            cluster.restart_with_disk(id, disk);
+        }
+        sleep_seconds(1).await;
+        cluster.get_control(3).queue_position(position, GapCause::Archive);
+        sleep_seconds(10).await;
+        cluster.heal_network();
+        sleep_seconds(10).await;
+        assert_eq!(cluster.assert_convergence().await.find_open_gap().is_some(), is_rolled_back);
     }
 }
 
+/// With five nodes the isolated one is a voter, to which the leader sends conflicting entries.
 #[tokio::test(start_paused = true)]
-async fn follower_confirms_no_version_after_the_voters_were_rolled_back_without_it() {
-    for (seed, is_rolled_back) in (1..=4).flat_map(|seed| [(seed, true), (seed, false)]) {
-        let mut cluster = Cluster::start(4, seed).await;
+async fn node_that_was_not_rolled_back_with_the_voters_reports_a_gap_and_asks_for_a_restart() {
+    let variants = (1..=4).flat_map(|seed| [4, 5].map(|node_count| [true, false].map(|it| (seed, node_count, it))));
+    for (seed, node_count, is_rolled_back) in variants.flatten() {
+        let mut cluster = Cluster::start(node_count, seed).await;
         cluster.assert_convergence().await;
-        let voters = cluster.get_voters(1);
-        let follower = (1..=4).find(|id| !voters.contains(id)).unwrap();
-        let disks = Vec::from_iter(voters.iter().map(|id| (*id, cluster.copy_disk(*id))));
+        let (voters, leader) = (cluster.get_voters(1), cluster.get_control(1).get_status().leader.unwrap().0);
+        let follower = (1..=node_count).filter(|id| *id != leader).min_by_key(|id| voters.contains(id)).unwrap();
+        let others = Vec::from_iter((1..=node_count).filter(|id| *id != follower));
+        let disks = Vec::from_iter(others.iter().map(|id| (*id, cluster.copy_disk(*id))));
         for index in 0..10 {
             cluster.create_site(follower, &format!("lost-{index}")).await.unwrap();
         }
         cluster.isolate_node(follower);
-        voters.iter().for_each(|id| cluster.crash_node(*id));
+        others.iter().for_each(|id| cluster.crash_node(*id));
         for (id, disk) in disks {
             match is_rolled_back {
                 true => cluster.restart_with_disk(id, disk),
@@ -59,21 +110,21 @@ async fn follower_confirms_no_version_after_the_voters_were_rolled_back_without_
             }
         }
         sleep_seconds(10).await;
-        cluster.heal_network();
-        // The voters' logs first end before the follower's, and then after it.
-        for site_count in [1, 20] {
-            sleep_seconds(10).await;
-            for index in 0..site_count {
-                cluster.create_site(*voters.first().unwrap(), &format!("new-{site_count}-{index}")).await.unwrap();
-            }
-            sleep_seconds(10).await;
-            let control = cluster.get_control(follower);
-            let verdicts = [
-                control.get_status().is_diverged,
-                control.confirm_version().await.is_err(),
-                !control.confirm_version_without_leader().await,
-            ];
-            assert_eq!(verdicts, [is_rolled_back; 3], "seed={seed} site_count={site_count}");
+        // The voters' logs end before the follower's, or after it.
+        for index in 0..seed % 2 * 20 {
+            cluster.create_site(others[0], &format!("new-{index}")).await.unwrap();
         }
+        cluster.heal_network();
+        sleep_seconds(20).await;
+        let control = cluster.get_control(follower);
+        let verdicts = [
+            control.get_status().is_diverged,
+            futures::FutureExt::now_or_never(control.wait_for_divergence()).is_some(),
+            control.confirm_version().await.is_err(),
+            !control.confirm_version_without_leader().await,
+            cluster.get_control(others[0]).get_state().find_open_gap().is_some(),
+        ];
+        assert_eq!(verdicts, [is_rolled_back; 5], "seed={seed} node_count={node_count}");
+        assert_eq!(control.get_status().stop_reason, None);
     }
 }

@@ -68,7 +68,7 @@ fn lost_position_opens_a_gap_that_its_merge_closes() {
     assert!(state.version > lost.version && !state.contains_history(&lost));
     (0..2).for_each(|_| report_position(&mut state, lost.get_position()));
     assert_eq!((list_states(&state), state.findings.len()), (vec![GapState::Open], 1));
-    assert!(state.check_deletion().unwrap_err().to_string().contains("robot cart has seen"));
+    assert!(state.check_deletion().unwrap_err().to_string().contains("a robot has seen"));
 
     state.apply(earlier_disk.create_merge_history_command(None)).unwrap();
     assert_eq!(list_states(&state), [GapState::Open]);

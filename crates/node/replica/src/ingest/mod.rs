@@ -3,6 +3,7 @@
 mod declarations;
 mod holes;
 mod pipeline;
+mod positions;
 mod proposals;
 mod registration;
 mod revoked_copies;

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::pipeline::{Upload, UploadClass};
+use super::positions::{PresentedPosition, read_unknown_position};
 use super::session_table::Session;
 use super::unserved_backlog::HoleChecker;
 use crate::context::Context;
@@ -44,7 +45,7 @@ const MAX_WINDOW_BYTES: usize = 16 << 20;
 pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnection) {
     let RobotConnection { stream, public_key, remote_address } = connection;
     let (mut reader, mut writer) = robot::split_connection(stream);
-    let (robot, lane) = match authenticate(&context, &mut reader, public_key, &remote_address).await {
+    let (robot, lane, position) = match authenticate(&context, &mut reader, public_key, &remote_address).await {
         Ok(identity) => identity,
         Err(error) => return close_connection(writer, &error, &remote_address).await,
     };
@@ -54,11 +55,13 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
     context.tasks.spawn_on(&context.platform.executor.select_event_loop(kind), async move {
         let Connection { context, session, .. } = &connection;
         context.ingest.sessions.insert(session.clone());
+        // The epoch of the placement counts only once the robot knows which history this is.
+        connection.offer_position(position.as_ref());
         session.update_placement(&context.control.get_state());
         let Err(error) = tokio::select! {
             biased;
             result = connection.write_messages(&mut writer) => result,
-            result = connection.read_messages(&mut reader) => result,
+            result = connection.read_messages(&mut reader, public_key, position) => result,
             result = connection.detect_silence() => result,
             result = connection.grant_credit(), if lane == Lane::Backlog => result,
         };
@@ -94,7 +97,7 @@ async fn authenticate(
     reader: &mut Reader,
     public_key: PublicKey,
     remote_address: &str,
-) -> io::Result<(Arc<Robot>, Lane)> {
+) -> io::Result<(Arc<Robot>, Lane, Option<PresentedPosition>)> {
     let mut states = context.control.subscribe();
     let _ = tokio::time::timeout(
         ENROLMENT_TIMEOUT,
@@ -112,11 +115,19 @@ async fn authenticate(
             ..context.create_finding(FindingKind::UnknownKey, detail.clone())
         };
         context.report_unless_enrolled(public_key, finding);
+        read_unknown_position(&context.control, reader, &public_key).await;
         return Err(create_error(io::ErrorKind::PermissionDenied, detail));
     };
     check_not_removed_replica(context, robot.id)?;
-    match tokio::time::timeout(HELLO_TIMEOUT, reader.read_frame()).await??.decode()? {
-        RobotMessage::Hello { fleet, lane } if fleet == state.fleet.id => Ok((robot.clone(), lane)),
+    let mut read_message = async || tokio::time::timeout(HELLO_TIMEOUT, reader.read_frame()).await??.decode();
+    let (position, hello) = match read_message().await? {
+        RobotMessage::Position(bytes) => {
+            (PresentedPosition::new(&context.control, &public_key, bytes), read_message().await?)
+        }
+        message => (None, message),
+    };
+    match hello {
+        RobotMessage::Hello { fleet, lane } if fleet == state.fleet.id => Ok((robot.clone(), lane, position)),
         RobotMessage::Hello { fleet, .. } => Err(create_error(
             io::ErrorKind::PermissionDenied,
             format!("the robot belongs to fleet {fleet}, not {}", state.fleet.id),
@@ -302,7 +313,18 @@ impl Connection {
         }
     }
 
-    async fn read_messages(&self, reader: &mut Reader) -> io::Result<Infallible> {
+    fn offer_position(&self, position: Option<&PresentedPosition>) {
+        if let Some(offer) = position.and_then(|position| position.create_offer(&self.context.control)) {
+            self.session.send(offer, 0);
+        }
+    }
+
+    async fn read_messages(
+        &self,
+        reader: &mut Reader,
+        public_key: PublicKey,
+        mut position: Option<PresentedPosition>,
+    ) -> io::Result<Infallible> {
         let Self { context, session, .. } = self;
         let mut hole_checker = HoleChecker::default();
         let (mut segment_count, mut is_prioritized) = (0, false);
@@ -340,6 +362,10 @@ impl Connection {
                         NodeMessage::Time { request_monotonic_time: monotonic_time, time: context.issue_time() },
                         get_cost(0),
                     );
+                    self.offer_position(position.as_ref());
+                }
+                RobotMessage::Position(bytes) => {
+                    position = PresentedPosition::new(&context.control, &public_key, bytes)
                 }
                 RobotMessage::Holdings(holdings) => hole_checker.check_holdings(context, session, holdings),
                 RobotMessage::Hello { .. } => {

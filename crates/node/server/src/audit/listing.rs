@@ -8,7 +8,7 @@ use std::time::Duration;
 use cbb_api::audit::{AuditEntryInfo, AuditList, UnverifiedPeriodInfo};
 use cbb_api::window::format_time;
 use cbb_consensus::ControlError;
-use cbb_control_state::{AuditHead, ControlState, StateArchive};
+use cbb_control_state::{AuditHead, ControlState, GapCause, GapSummary};
 use cbb_format::{FindingKind, Hash, NodeId};
 use cbb_platform::WorkClass;
 use futures::future::join_all;
@@ -145,7 +145,8 @@ fn list_lost_spans(state: &ControlState, times: &RangeInclusive<i64>) -> Vec<Str
             refusal.detail
         ));
     }
-    problems.extend(state.state_archive.is_rolled_back.then(|| StateArchive::ROLLBACK_MESSAGE.to_owned()));
+    let gaps = state.list_overlapping_gaps(*times.start(), times.end().saturating_add(COMMIT_DELAY_NS));
+    problems.extend(gaps.iter().filter(|gap| gap.cause != GapCause::Restore).map(GapSummary::describe));
     problems
 }
 

@@ -75,6 +75,11 @@ impl ArchiveConfig {
         }
     }
 
+    /// Whether the nodes share the configured store.
+    pub(crate) fn is_shared(&self) -> bool {
+        self.injected_backend.as_ref().map_or(self.directory.is_some() || self.s3.is_some(), Backend::is_shared)
+    }
+
     pub(crate) fn to_options(&self) -> ArchiveOptions {
         let defaults = ArchiveOptions::default();
         let convert = |seconds: u32| Duration::from_secs(seconds.into());

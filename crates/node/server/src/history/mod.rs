@@ -16,7 +16,9 @@ use cbb_archive::{
     Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, LogLeaf, RetentionPlan, ShardView, StreamSequences,
 };
 use cbb_consensus::Control;
-use cbb_control_state::{Command, ControlState, Expiry, RetentionChange, RetentionCommand, create_expiry_commands};
+use cbb_control_state::{
+    Command, ControlState, Expiry, GapState, RetentionChange, RetentionCommand, create_expiry_commands,
+};
 use cbb_expiry::{ExpiryChange, ExpirySet};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
@@ -32,6 +34,7 @@ pub use salvaged_copies::{CopyStatus, find_salvaged_copies};
 use crate::Node;
 use crate::config::NodeConfig;
 use crate::operations::archived_state::{StateArchiver, archive_state};
+use crate::operations::lineage::check_deletion;
 
 /// Scheduled retention waits this long after a restore or a rollback, which can have lost holds.
 const RESTORE_GRACE_NS: i64 = 7 * 86_400 * NANOSECONDS_PER_SECOND;
@@ -100,7 +103,7 @@ impl NodeCluster {
 
     /// Fails if this cluster's state can lack a hold.
     async fn check_deletion(&self) -> Result<(), String> {
-        self.control.get_state().check_deletion().map_err(|error| error.to_string())
+        check_deletion(&*self.get_node()?, false).await
     }
 
     fn get_node(&self) -> Result<Arc<Node>, String> {
@@ -146,16 +149,19 @@ impl Cluster for NodeCluster {
 
     fn list_restored_shards(&self) -> Option<Vec<ShardId>> {
         let state = self.control.get_state();
-        let has_excluded_rollback =
-            self.get_node().is_ok_and(|node| node.history.state_archiver.has_excluded_rollback());
+        let has_compared = self.get_node().is_ok_and(|node| node.history.state_archiver.markers.has_compared());
         let may_lack_shards = !state.restorations.is_empty()
-            || state.state_archive.is_rolled_back
-            || state.archive_id.is_some() && !has_excluded_rollback;
+            || !state.list_gaps().is_empty()
+            || state.archive_id.is_some() && !has_compared;
         may_lack_shards.then(|| state.shards.iter().map(|shard| shard.id).collect())
     }
 
     fn get_restoration_id(&self) -> Option<u64> {
-        self.control.get_state().restorations.last().map(|restoration| restoration.id)
+        // The history that closes a gap brings robots whose archived records the catalogue's import has skipped.
+        let state = self.control.get_state();
+        let closed_count = state.list_gaps().iter().filter(|gap| gap.state == GapState::Closed).count() as u64;
+        let id = state.restorations.last().map(|restoration| restoration.id);
+        (id.is_some() || closed_count > 0).then(|| id.unwrap_or(0).wrapping_add(closed_count))
     }
 
     async fn archive_registry(&self) -> Result<(), ArchiveError> {
@@ -180,6 +186,7 @@ impl Cluster for NodeCluster {
         if is_retention_paused(&node) {
             return Ok(None);
         }
+        check_deletion(&node, true).await?;
         let plan = plan_retention(&node, RuleChoice::Scheduled).await?;
         // An archive can have missed a hold, so it suffices only where a witness has refused the log for good.
         let has_refusal = state.findings.find_latest(FindingKind::WitnessRefusal).is_some();
@@ -202,7 +209,7 @@ impl Cluster for NodeCluster {
         let has_expiry = !state.expiry_set.is_empty() || !state.retention.expiries.is_empty();
         // A running job may be this node's part of the command that has extended the set.
         let is_idle = node.is_ready() && node.get_confirmed_time().is_some() && node.history.jobs.count_running() == 0;
-        if !has_expiry || !is_idle || is_retention_paused(&node) {
+        if !has_expiry || !is_idle || is_retention_paused(&node) || state.check_deletion().is_err() {
             return Ok(None);
         }
         self.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
@@ -278,7 +285,7 @@ impl Cluster for NodeCluster {
     }
 }
 
-/// Whether only an operator's command may delete anything, because of a recent restore or a rollback that a witness shows.
+/// Whether only an operator's command may delete anything, because of a recent restore or rollback.
 fn is_retention_paused(node: &Node) -> bool {
     let pause_end = get_retention_pause_end(&node.control.get_state());
     pause_end.is_some_and(|end| node.get_confirmed_time().is_none_or(|now| now < end))
@@ -292,7 +299,8 @@ pub fn find_retention_pause(state: &ControlState, time: i64) -> Option<i64> {
 
 fn get_retention_pause_end(state: &ControlState) -> Option<i64> {
     let refusal_time = state.findings.find_latest(FindingKind::WitnessRefusal).map(|finding| finding.reported_at);
-    let pause_start = state.restorations.last().map(|last| last.time).max(refusal_time);
+    let acceptance_time = state.list_gaps().into_iter().filter_map(|gap| gap.acceptance.and(gap.to)).max();
+    let pause_start = state.restorations.last().map(|last| last.time).max(refusal_time).max(acceptance_time);
     pause_start.map(|time| time.saturating_add(RESTORE_GRACE_NS))
 }
 

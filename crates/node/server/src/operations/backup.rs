@@ -20,7 +20,7 @@ use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::archived_state::{ArchivedState, list_copies, read_latest_copy, read_latest_position};
+use super::state_copies::{ArchivedState, list_copies, read_latest_copy};
 use crate::config::NodeConfig;
 use crate::identity::list_seeds;
 use crate::{Node, NodeIdentity};
@@ -181,7 +181,7 @@ impl Backup {
         }
         self.update_keys()?;
         let reserved_number = &mut self.state.state_archive.reserved_number;
-        *reserved_number = read_latest_position(&objects, &copies).await?.number.max(*reserved_number);
+        *reserved_number = copies.last().map_or(0, |(number, _)| *number).max(*reserved_number);
         Ok(damaged_paths)
     }
 
@@ -193,7 +193,10 @@ impl Backup {
                 let _ = state.apply_at(state.version, command);
             }
         }
-        (self.time, self.state) = (time, state);
+        if !state.descends_from(&self.state.get_head()) {
+            let _ = state.apply_at(state.version, self.state.create_merge_history_command(None));
+        }
+        (self.time, self.is_confirmed, self.state) = (time, true, state);
     }
 
     /// Gives a new key to each member that lacks a valid one. The archive has no node's key.
@@ -330,7 +333,8 @@ impl Backup {
             id: platform.generate_random(),
             time: platform.clock.get_wall_time(),
             backup_version: state.version,
-            backup_time: self.time,
+            // An unconfirmed state can be much older than its backup.
+            backup_time: if self.is_confirmed { self.time } else { self.time.min(state.get_head().time) },
         };
         let directory = config.get_control_directory();
         if directory.exists() {

@@ -4,8 +4,10 @@ pub(crate) mod archived_state;
 pub mod backup;
 pub mod health;
 pub mod key_rotation;
+pub mod lineage;
 mod load_measurement;
 mod removal;
+mod state_copies;
 pub mod stop_check;
 
 use std::sync::Arc;
@@ -22,6 +24,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     key_rotation::start(node);
     removal::start(node);
     archived_state::start(node);
+    lineage::start(node);
     if node.history.archive.is_shared() {
         node.tasks.spawn(archived_state::archive_changes(Arc::downgrade(node)));
     }

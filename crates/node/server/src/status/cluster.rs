@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_api::status::{ClusterStatus, MemberStatus, MissingCopies, NodeState, NodeStatus, SiteStatus};
-use cbb_control_state::{ControlState, Site, StateArchive};
+use cbb_control_state::{ControlState, Site};
 use cbb_evidence::SiteScope;
 use cbb_format::{NANOSECONDS_PER_SECOND, RobotId};
 use cbb_protocol::{Rpc, TrafficClass};
@@ -102,9 +102,7 @@ fn list_robot_outages(sites: &[SiteStatus]) -> Vec<String> {
 
 fn list_problems(node: &Node, members: &[MemberStatus], sites: &[SiteStatus]) -> Vec<String> {
     let mut problems = list_robot_outages(sites);
-    if node.control.get_state().state_archive.is_rolled_back {
-        problems.push(StateArchive::ROLLBACK_MESSAGE.to_owned());
-    }
+    problems.extend(node.control.get_state().find_open_gap().map(|gap| gap.describe()));
     let domain_count = BTreeSet::from_iter(members.iter().map(|member| &member.failure_domain)).len();
     if domain_count < REQUIRED_DOMAIN_COUNT {
         problems.push(format!(

@@ -130,7 +130,7 @@ impl BacklogLane {
         platform.network = Arc::new(PacedNetwork { shared: self.shared.clone(), last_progress: last_progress.clone() });
         let link = tokio::select! {
             biased;
-            link = Link::connect(shared, &platform, node.clone(), Lane::Backlog) => link?,
+            link = Link::connect(shared, &platform, node.clone(), Lane::Backlog, None) => link?,
             () = self.wait_until_suspected(&node) => return Err(io::ErrorKind::TimedOut.into()),
         };
         let mut session = Session { link, credit_bytes: 0, last_progress, saved_at: Instant::now() };

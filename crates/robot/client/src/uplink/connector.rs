@@ -106,6 +106,7 @@ impl Connector {
         shared: &Arc<Shared>,
         demand: Demand,
         linked_nodes: [Option<NodeId>; 2],
+        position: &[u8],
         now: Instant,
     ) -> Option<Instant> {
         if std::mem::replace(&mut self.demand, demand) != demand {
@@ -125,9 +126,10 @@ impl Connector {
                 return Some(self.next_attempt_at);
             };
             self.attempted_nodes.push(node.id);
-            let shared = shared.clone();
-            self.attempts
-                .spawn(async move { (node.clone(), Link::connect(&shared, &shared.platform, node, Lane::Live).await) });
+            let (shared, position) = (shared.clone(), Some(position.to_vec()));
+            self.attempts.spawn(async move {
+                (node.clone(), Link::connect(&shared, &shared.platform, node, Lane::Live, position).await)
+            });
             self.next_attempt_at = now + PARALLEL_ATTEMPT_DELAY;
         }
         Some(self.next_attempt_at)

@@ -73,15 +73,29 @@ pub(super) struct Link {
     pub has_declared_backlog: bool,
     /// The duration of the last time request, or of the handshake.
     pub round_trip: Duration,
+    /// The last position sent on this connection, if the node takes positions.
+    pub presented_position: Option<Vec<u8>>,
 }
 
 impl Link {
-    /// Connects to `node` through the network of `platform`.
-    pub async fn connect(shared: &Shared, platform: &Platform, node: NodeContact, lane: Lane) -> io::Result<Box<Self>> {
+    /// Connects to `node` through the network of `platform`. The live lane presents its `position`.
+    pub async fn connect(
+        shared: &Shared,
+        platform: &Platform,
+        node: NodeContact,
+        lane: Lane,
+        position: Option<Vec<u8>>,
+    ) -> io::Result<Box<Self>> {
         // Boxed, so that the lanes' tasks do not keep space for a handshake.
-        let connection = Box::pin(robot::connect(platform, &shared.identity, &node, shared.config.fleet, lane));
+        let connection = Box::pin(async {
+            let (identity, fleet) = (&shared.identity, shared.config.fleet);
+            match position.clone() {
+                Some(position) => robot::connect_with_position(platform, identity, &node, fleet, position).await,
+                None => Ok((robot::connect(platform, identity, &node, fleet, lane).await?, false)),
+            }
+        });
         let start = Instant::now();
-        let (reader, writer) = timeout(CONNECT_TIMEOUT, connection).await??;
+        let ((reader, writer), takes_positions) = timeout(CONNECT_TIMEOUT, connection).await??;
         let now = Instant::now();
         let presumed_throttle =
             Throttle { interval_ms: (now - start).as_millis() as u16, batch_bytes: PRESUMED_BATCH_BYTES };
@@ -106,6 +120,7 @@ impl Link {
             time_requested_at: now,
             has_declared_backlog: false,
             round_trip: now - start,
+            presented_position: position.filter(|_| takes_positions),
         }))
     }
 

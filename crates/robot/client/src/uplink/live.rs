@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 use super::connector::{Connector, Demand};
 use super::link::Link;
 use super::pacer::FAST_PROBE_INTERVAL;
+use super::position::StoredPosition;
 use crate::shared::Shared;
 use crate::spool::LivePriority;
 
@@ -81,6 +82,7 @@ struct LiveLane {
     connector: Connector,
     latency: LatencyEstimate,
     placement_epoch: u64,
+    position: StoredPosition,
     anchor_at: Instant,
     /// Whether `anchor_at` follows a recorded anchor, and not an outage or a failure.
     is_anchor_periodic: bool,
@@ -94,12 +96,14 @@ struct LiveLane {
 }
 
 pub(crate) async fn run_live_lane(shared: Arc<Shared>) {
+    let position = StoredPosition::read(&shared).await;
     let now = Instant::now();
     let mut lane = LiveLane {
         links: [None, None],
         connector: Connector::new(&shared),
         latency: LatencyEstimate { mean: Duration::from_millis(50), variation: Duration::from_millis(40) },
         placement_epoch: 0,
+        position,
         anchor_at: now,
         is_anchor_periodic: false,
         should_seal_anchor: true,
@@ -204,7 +208,11 @@ impl LiveLane {
         }
         let linked_nodes = [0, 1].map(|slot| self.links[slot].as_ref().map(|link| link.node.id));
         let demand = self.get_demand(&mut deadline);
-        self.connector.drive(&self.shared, demand, linked_nodes, now).into_iter().chain(deadline.earliest).min()
+        self.connector
+            .drive(&self.shared, demand, linked_nodes, self.position.get_bytes(), now)
+            .into_iter()
+            .chain(deadline.earliest)
+            .min()
     }
 
     fn get_demand(&self, deadline: &mut Deadline) -> Demand {
@@ -482,6 +490,13 @@ impl LiveLane {
         }
         match (message, time_request) {
             (NodeMessage::Placement { epoch, replicas }, _) => self.handle_placement(epoch, replicas, now),
+            (NodeMessage::Position { replaced, position, is_other_history }, _) => {
+                if self.position.replace(&self.shared, &replaced, position) && is_other_history {
+                    self.placement_epoch = 0;
+                }
+                // A link that was connecting during the last change has presented the position before it.
+                self.links.iter_mut().flatten().for_each(|link| self.position.present(link));
+            }
             (NodeMessage::Time { request_monotonic_time, time }, Some((expected, sent_at)))
                 if request_monotonic_time == expected =>
             {

@@ -6,6 +6,7 @@ mod link;
 mod live;
 mod paced_stream;
 mod pacer;
+mod position;
 mod unknown_keys;
 
 pub(crate) use backlog::run_backlog_lane;

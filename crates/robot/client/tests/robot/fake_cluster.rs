@@ -227,6 +227,7 @@ async fn serve_robot(
                         time: Some((Beacon::new(id, time, &key), time)),
                     });
                 }
+                RobotMessage::Position(_) => {}
                 RobotMessage::Holdings(holdings) => {
                     store.declared_backlog_bytes.insert(id, holdings.backlog_bytes);
                     store.holdings.push(holdings);

@@ -69,6 +69,6 @@ async fn node_refuses_an_unknown_protocol_version_by_name() {
     let (platform, key) = (cbb_platform::Platform::system(), SigningKey::from_seed([1; 32]));
     let mesh = crate::Mesh::start(platform.clone(), cbb_format::NodeId(1), key.clone(), "127.0.0.1:0").await.unwrap();
     let stream = platform.network.connect(mesh.get_address()).await.unwrap();
-    let result = TlsIdentity::new(&key).connect(stream, b"cbb-robot/2", &[key.get_public_key()]).await;
-    assert_eq!(result.err().unwrap().to_string(), "the node does not support protocol version cbb-robot/2");
+    let result = TlsIdentity::new(&key).connect(stream, b"cbb-robot/9", &[key.get_public_key()]).await;
+    assert_eq!(result.err().unwrap().to_string(), "the node does not support protocol version cbb-robot/9");
 }

@@ -4,24 +4,19 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use cbb_archive::ArchiveError;
 use cbb_consensus::{ControlError, recover_superseded_states};
 use cbb_control_state::Command;
 use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::confirm_no_rollback;
-use super::peer_check::find_evidence;
 use crate::Node;
+use crate::operations::lineage::check_lineage;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long an enrolment waits for the other nodes to start after a restore.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long after its start a node delays writes while the archive or the leader does not answer.
-pub(super) const ROLLBACK_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks whether a node has committed what only its disk had at a restore.
 #[derive(Serialize, Deserialize)]
@@ -100,26 +95,8 @@ pub(super) async fn catch_up(node: Weak<Node>) {
     }
 }
 
-/// Releases the node's writes once a rollback is excluded or recorded, or cannot be checked. Robots upload their backlog
-/// right after a start, and must not depend on the archive or on a Raft majority.
-pub(super) async fn run_rollback_check(node: Weak<Node>) {
-    let Some(node) = node.upgrade() else { return };
-    let check = async {
-        // With this error the archive has a later state than this node, and no leader has confirmed that state.
-        while let Err(ArchiveError::ControlState(_)) = confirm_no_rollback(&node).await
-            && !node.control.get_state().state_archive.is_rolled_back
-        {
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-    };
-    if tokio::time::timeout(ROLLBACK_CHECK_TIMEOUT, check).await.is_err() {
-        tracing::info!(timeout = ?ROLLBACK_CHECK_TIMEOUT, "saving segments although a rollback is not excluded");
-    }
-    let _ = node.history.state_archiver.rollback_check.set(());
-}
-
 impl Node {
-    /// Fails if `command` assigns an id that a later control state in the archive may have assigned too.
+    /// Fails if `command` assigns an id while a disk or the archive may still show a later control state.
     pub async fn check_id_assignment(&self, command: &Command) -> Result<(), String> {
         if !command.assigns_id() {
             return Ok(());
@@ -138,17 +115,6 @@ impl Node {
                  start each node, or run `cbb node declare-lost` for it; awaited_nodes=[{names}]"
             ));
         }
-        let cause = match tokio::time::timeout(ARCHIVE_TIMEOUT, confirm_no_rollback(self)).await {
-            // The control state refuses the command itself.
-            _ if self.control.get_state().state_archive.is_rolled_back => return Ok(()),
-            Ok(Ok(())) | Err(_) if self.control.get_state().archive_id.is_none() => match find_evidence(self).await {
-                true => return Ok(()),
-                false => "the `[archive]` of node.toml, or a majority of the voters, does not answer".to_owned(),
-            },
-            Ok(Ok(())) => return Ok(()),
-            Ok(Err(error)) => error.to_string(),
-            Err(error) => error.to_string(),
-        };
-        Err(format!("this node has not read the archive since its start, so it cannot rule out a rollback: {cause}"))
+        check_lineage(self).await
     }
 }
