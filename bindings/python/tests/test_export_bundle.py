@@ -49,7 +49,8 @@ def test_raises_after_writing_a_bundle_without_a_required_cosignature(
 def test_query_warns_of_an_unknown_type_as_an_export_does(fleet: Fleet) -> None:
     with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
         recorder.record("collision")
-    selection = dataclasses.replace(fleet.create_selection(), types=["collision", "colision"])
+        # The window ends before the shutdown, so that no warning names an incomplete robot.
+        selection = dataclasses.replace(fleet.create_selection(), types=["collision", "colision"])
     with pytest.warns(RuntimeWarning, match="colision") as warnings:
         result = cbb.Client().run_query(selection)
     assert (len(warnings), result.to_arrow().num_rows) == (1, 1)

@@ -9,7 +9,7 @@ class InvalidInputError(CbbError):
     """An argument is invalid or exceeds a limit."""
 
 class SpoolFullError(CbbError):
-    """An event was refused for lack of space or of an agent. It is counted, and its span is incomplete."""
+    """An event found no space or no agent. It is counted, and its span is incomplete."""
 
 class VerificationError(CbbError):
     """A bundle is not authentic."""

@@ -27,8 +27,6 @@ const MAX_CONNECTION_COUNT: usize = 256;
 /// The agent's user and group may record.
 const SOCKET_MODE: u32 = 0o660;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The interval at which the accept queue is seen to be empty.
-const ACCEPT_INTERVAL: Duration = Duration::from_millis(100);
 /// A request that follows a response within this time is part of a burst. Both ends then poll
 /// instead of sleeping, because a wake-up takes several times as long as the request.
 pub(crate) const BURST_INTERVAL: Duration = Duration::from_micros(250);
@@ -37,8 +35,6 @@ pub(crate) const BURST_INTERVAL: Duration = Duration::from_micros(250);
 pub struct SocketServer {
     listener: AsyncFd<UnixListener>,
     path: PathBuf,
-    /// Connections that are not accepted yet were made after this monotonic time.
-    empty_time: u64,
     monitor: Arc<StreamMonitor>,
 }
 
@@ -47,8 +43,8 @@ impl SocketServer {
     pub fn bind(path: &Path, monitor: Arc<StreamMonitor>) -> Result<Self, AgentError> {
         let empty_time = SystemClock.get_monotonic_time();
         let listener = bind_listener(path).map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
-        monitor.set_accept_time(empty_time);
-        Ok(Self { listener, path: path.into(), empty_time, monitor })
+        monitor.set_listener(Some((listener.get_ref().try_clone()?.into(), empty_time)));
+        Ok(Self { listener, path: path.into(), monitor })
     }
 
     /// Serves connections until `stop` completes, then records what they have sent and closes them.
@@ -71,29 +67,25 @@ impl SocketServer {
         let (mut stop, mut stop_output) = (std::pin::pin!(stop), None);
         let output = loop {
             while connections.try_join_next().is_some() {}
-            let time = SystemClock.get_monotonic_time();
-            match self.listener.get_ref().accept() {
-                Ok((stream, _)) => {
-                    if let Err(error) = add_connection(stream, self.empty_time, &mut connections) {
-                        tracing::warn!(%error, "cannot serve a connection");
-                        robot.report_loss_since(self.empty_time);
-                    }
+            let result = monitor.accept_connection(|empty_time| {
+                let (stream, _) = self.listener.get_ref().accept().map_err(|error| (error, empty_time))?;
+                if let Err(error) = add_connection(stream, empty_time, &mut connections) {
+                    tracing::warn!(%error, "cannot serve a connection");
+                    robot.report_loss_since(empty_time);
                 }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    if let Some(output) = stop_output {
-                        robot.report_loss_since(self.empty_time);
-                        break output;
-                    }
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                Ok::<_, (io::Error, u64)>(())
+            });
+            if let Err((error, empty_time)) = result
+                && error.kind() != io::ErrorKind::WouldBlock
+            {
+                tracing::warn!(%error, "cannot accept a connection");
+                if let Some(output) = stop_output {
+                    robot.report_loss_since(empty_time);
+                    break output;
                 }
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
             let is_empty = matches!(poll_readable(self.listener.get_ref(), Some(Duration::ZERO)), Ok(false));
-            if is_empty {
-                self.empty_time = time;
-                monitor.set_accept_time(time);
-            }
             match stop_output {
                 Some(output) if is_empty => break output,
                 Some(_) => continue,
@@ -108,7 +100,6 @@ impl SocketServer {
                 }
                 () = std::future::ready(()), if !is_empty => {}
                 Ok(mut readiness) = self.listener.readable() => readiness.clear_ready(),
-                () = tokio::time::sleep(ACCEPT_INTERVAL) => {}
             }
         };
         drop(stop_connections);
@@ -121,7 +112,7 @@ impl Drop for SocketServer {
     fn drop(&mut self) {
         // A file that remains is replaced by the next `bind`.
         let _ = fs::remove_file(&self.path);
-        self.monitor.set_accept_time(u64::MAX);
+        self.monitor.set_listener(None);
     }
 }
 

@@ -31,16 +31,18 @@ pub struct StreamMonitor {
     streams: Mutex<Vec<Weak<InputStream>>>,
     /// Connections that are not accepted yet were made after this monotonic time.
     accept_time: AtomicU64,
+    /// It is locked from the accept of a connection until its stream is added.
+    listener: Mutex<Option<OwnedFd>>,
 }
 
 impl StreamMonitor {
     /// Starts the thread, which ends once the monitor is dropped.
     pub fn start() -> io::Result<Arc<Self>> {
-        let monitor = Arc::new(Self { streams: Mutex::default(), accept_time: u64::MAX.into() });
+        let monitor =
+            Arc::new(Self { streams: Mutex::default(), accept_time: u64::MAX.into(), listener: Mutex::default() });
         let weak_monitor = Arc::downgrade(&monitor);
         std::thread::Builder::new().name("cbb-input".into()).spawn(move || {
-            while let Some(streams) = weak_monitor.upgrade().map(|monitor| monitor.list_streams()) {
-                streams.into_iter().for_each(|stream| stream.take_sample(&mut stream.log.lock()));
+            while weak_monitor.upgrade().map(|monitor| monitor.take_samples()).is_some() {
                 std::thread::sleep(SAMPLE_INTERVAL);
             }
         })?;
@@ -60,9 +62,28 @@ impl StreamMonitor {
         self.add_stream(file.into(), now.saturating_sub(age).as_nanos() as u64)
     }
 
-    /// Notes that the streams of all connections from before the monotonic time `time` have been added.
-    pub(crate) fn set_accept_time(&self, time: u64) {
-        self.accept_time.store(time, Ordering::SeqCst);
+    fn take_samples(&self) {
+        let (listener, time) = (self.listener.lock(), SystemClock.get_monotonic_time());
+        if listener.as_ref().is_some_and(|listener| matches!(poll_readable(listener, Some(Duration::ZERO)), Ok(false)))
+        {
+            self.accept_time.store(time, Ordering::SeqCst);
+        }
+        drop(listener);
+        self.list_streams().into_iter().for_each(|stream| stream.take_sample(&mut stream.log.lock()));
+    }
+
+    /// Sets the socket whose accept queue is sampled, and a monotonic time at which that queue was empty.
+    pub(crate) fn set_listener(&self, listener: Option<(OwnedFd, u64)>) {
+        let ((descriptor, empty_time), mut listener) = (listener.unzip(), self.listener.lock());
+        self.accept_time.store(empty_time.unwrap_or(u64::MAX), Ordering::SeqCst);
+        *listener = descriptor;
+    }
+
+    /// Calls `accept` with a monotonic time that precedes each waiting connection. That time stands still until
+    /// `accept` has added the connection's stream.
+    pub(crate) fn accept_connection<T>(&self, accept: impl FnOnce(u64) -> T) -> T {
+        let _listener = self.listener.lock();
+        accept(self.accept_time.load(Ordering::SeqCst))
     }
 
     /// Adds a stream that had no input at the monotonic time `empty_time`.
