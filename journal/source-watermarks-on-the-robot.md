@@ -30,6 +30,17 @@ A closed input that is opened again still retracts the span since its end, becau
 - A report behind the watermark waited for the next seal, because only new entries woke the writer. It now wakes the writer, and the retraction is sealed at once.
 - A schema that the library repeats after a reconnect had no `queued` field, and so cleared the mark of the buffer behind it.
 
+## Cost
+
+Offline agents with one Python client each, before and after the change, in the dev profile. All ran at the same time for 20 s on a loaded machine. CPU is from `schedstat`.
+
+| Load | Runs each | Agent CPU, before | After | Client CPU, before | After | Spool bytes, before | After |
+|---|---|---|---|---|---|---|---|
+| 150 events/s of 400 bytes | 4 | 620-654 ms | 530-605 ms | 522-619 ms | 529-609 ms | 539,275-541,957 | 540,640-543,202 |
+| Parked | 2 | 63-64 ms | 28-31 ms | 0 ms | 9 ms | 8,920 | 8,920 after a clean start, 9,008 after a crash |
+
+At first the parked agent took 81 ms against 68 ms, for the client's four watermarks a second. The accept loop had a timer of its own, and the thread that samples the streams now does that work.
+
 ## Not kept
 
 The agent no longer syncs a declaration before it answers. Within a source's `max_age_ms` that is unnecessary: a crash that loses the declaration also loses the watermark.

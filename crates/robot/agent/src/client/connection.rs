@@ -82,6 +82,8 @@ pub struct ClientConnection<T> {
 
     time_format: TimeFormat,
     is_reopened: bool,
+    /// Why an agent that knows sources has refused the registration.
+    registration_error: Option<String>,
     /// The watermark that a relay has stated and not sent yet.
     relay_watermark: Option<u64>,
     next_advance_time: u64,
@@ -119,6 +121,7 @@ impl<T: Transport> ClientConnection<T> {
             schemas: BTreeMap::new(),
             time_format: TimeFormat::Unknown,
             is_reopened: false,
+            registration_error: None,
             relay_watermark: None,
             next_advance_time: 0,
             has_lease: false,
@@ -139,6 +142,11 @@ impl<T: Transport> ClientConnection<T> {
     /// Whether the first registration still awaits its answer.
     pub fn is_registering(&self) -> bool {
         self.time_format == TimeFormat::Unknown
+    }
+
+    /// Returns why the agent has refused a relay, whose absence it would therefore not notice.
+    pub(super) fn get_relay_error(&self) -> Option<&str> {
+        self.registration_error.as_deref().filter(|_| self.is_relay())
     }
 
     /// Whether a registration has ended a span in which a source of this name was missing.
@@ -548,7 +556,12 @@ impl<T: Transport> ClientConnection<T> {
             self.is_reopened |= reopened;
             return;
         }
-        // The agent is of an earlier release, which knows a relay only as an input.
+        if let Response::Error { error, .. } = response
+            && !error.contains("unknown variant `register_source`")
+        {
+            self.registration_error = Some(error.clone());
+        }
+        // An agent of an earlier release knows a relay only as an input.
         self.time_format = TimeFormat::Unregistered;
         if let Some(Registration { description, .. }) = self.registration.clone().filter(|_| self.is_relay()) {
             self.enqueue_inputs([description.name].into(), NonZeroU64::new(description.timeout_ms));

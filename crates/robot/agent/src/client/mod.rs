@@ -94,6 +94,9 @@ impl AgentClient {
         while connection.is_registering() && wait_for_socket(&connection, deadline) {
             connection.exchange_messages();
         }
+        if let Some(error) = connection.get_relay_error() {
+            return Err(AgentError::Refused(error.into()));
+        }
         let state = State { connection, is_closed: false, is_thread_idle: false, last_call_end: Instant::now() };
         let state = Arc::new(Mutex::new(state));
         let weak_state = Arc::downgrade(&state);
