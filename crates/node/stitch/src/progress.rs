@@ -92,6 +92,10 @@ impl Source {
         self.remove_pending(sequence);
     }
 
+    pub(crate) fn has_pending(&self) -> bool {
+        !self.pending_counts.is_empty()
+    }
+
     fn list_pending_buckets(&self) -> SequenceSet {
         self.pending_counts.keys().copied().map(get_bucket_range).collect()
     }

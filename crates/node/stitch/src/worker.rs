@@ -88,13 +88,15 @@ fn classify_prefix(state: &ControlState, prefix: u64) -> Target {
     find_stream(state, prefix).map_or(Target::Unregistered(prefix.to_be_bytes()[0]), |_| Target::Chain(prefix))
 }
 
+fn create_pending_table(Shared { platform, options, .. }: &Shared) -> PendingCitations {
+    PendingCitations::new(platform.file_system.clone(), options.directory.clone(), options.max_buffered_citations)
+}
+
 impl Worker {
     fn new(shared: Arc<Shared>) -> Self {
-        let (file_system, options) = (shared.platform.file_system.clone(), &shared.options);
-        let pending = PendingCitations::new(file_system, options.directory.clone(), options.max_buffered_citations);
         Self {
+            pending: Arc::new(Mutex::new(create_pending_table(&shared))),
             shared,
-            pending: Arc::new(Mutex::new(pending)),
             shards: Vec::new(),
             unenrolled_streams: BTreeMap::new(),
             changed_streams: BTreeMap::new(),
@@ -156,12 +158,26 @@ impl Worker {
         self.shared.platform.run_blocking(WorkClass::Reserved, job).await
     }
 
+    /// Forgets every pending citation, so that only the present primary of its source queues and counts it again.
+    async fn discard_pending_citations(&mut self) {
+        let previous = std::mem::replace(&mut *self.pending.lock(), create_pending_table(&self.shared));
+        self.shared.progress.lock().forget_unsettled();
+        self.chain_counts.clear();
+        self.shared.platform.run_blocking(WorkClass::Reserved, || drop(previous)).await;
+    }
+
     /// Updates `changed_streams`, and returns the control state that it used.
     async fn list_changes(&mut self) -> Arc<ControlState> {
         let state = self.shared.control.get_state();
         let shards = self.shared.list_primary_shards(&state);
         let mut streams = self.shared.store.take_changed_streams();
-        if shards != self.shards {
+        // A split can also take a citing robot to another primary.
+        let has_departed_source = (self.shared.progress.lock().sources.iter())
+            .any(|source| source.has_pending() && !is_stitched(&state, &shards, &source.stream));
+        if has_departed_source {
+            self.discard_pending_citations().await;
+        }
+        if has_departed_source || shards != self.shards {
             self.shared.exchange_checkpoints(&shards).await;
             (self.shards, streams) = (shards, self.shared.store.list_all_streams());
             self.changed_streams.clear();

@@ -150,3 +150,24 @@ async fn checks_the_citations_of_a_branch_that_arrives_after_its_sequences_were_
     })
     .await;
 }
+
+#[tokio::test]
+async fn counts_a_pending_citation_once_after_its_shard_has_moved() {
+    let cluster = TestCluster::start_with(4, "").await;
+    for robot in ["door", "cart"] {
+        crate::robot_session::enroll_robot(&cluster, robot).await;
+    }
+    let targets = record_with(&cluster, "door", "--offline", &[json!({"type": "open"})]).await;
+    record_with(&cluster, "cart", "", &[json!({"type": "react", "citations": [targets[0]["token"]]})]).await;
+    wait_for_pending(&cluster, 1).await;
+    let status = cluster.run("status --format json").await.parse_json();
+    let primary = status["nodes"].as_array().unwrap().iter().find(|node| node["details"]["pending_citations"] == 1);
+    cluster
+        .run(&format!("node drain {} --timeout 2m", primary.unwrap()["name"].as_str().unwrap()))
+        .await
+        .assert_success();
+    record_with(&cluster, "cart", "", &[json!({"type": "react", "citations": [targets[0]["token"]]})]).await;
+    wait_for_pending(&cluster, 2).await;
+    record_with(&cluster, "door", "", &[]).await;
+    wait_for_pending(&cluster, 0).await;
+}
