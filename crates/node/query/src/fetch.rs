@@ -6,23 +6,29 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_control_state::Robot;
+use cbb_control_state::{QUORUM_SIZE, Robot};
 use cbb_evidence::{DefectRecord, EvidenceError, EvidenceSegment};
 use cbb_expiry::ExpirySet;
-use cbb_format::{CitationDigest, NodeId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags};
+use cbb_format::{
+    ChainRange, CitationDigest, Hash, NodeId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary,
+    SummaryFlags,
+};
 use cbb_platform::{Platform, WorkClass};
 use cbb_replica::Replica;
 use cbb_spill::retain_bytes;
 
+use crate::branch_copies::list_replicas;
 use crate::holders::HolderClient;
 use crate::messages::{ListExtents, ReadRecords};
 use crate::plan::{RobotPlan, describe_unreadable};
-use crate::reconcile::Portion;
+use crate::reconcile::{Portion, has_quorum};
 use crate::revocation::Revocations;
 use crate::service::process_page;
 use crate::{QueryError, QueryStats};
 
-/// How long a quorum write of one page is awaited. Past it, the entries are reported as not saved.
+/// The most bytes of one quorum write, rounded up to a record.
+const REPAIR_BATCH_BYTES: usize = 1 << 20;
+/// How long a quorum write of one batch is awaited. Past it, the entries are reported as not saved.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What was read of one robot.
@@ -82,9 +88,8 @@ impl Fetcher {
     /// Reads the records of `plan`.
     pub(crate) async fn fetch_segments(&self, plan: &RobotPlan) -> Result<Fetched, QueryError> {
         let (mut is_confirmed, mut has_expired_payloads) = (plan.is_available || plan.is_window_confirmed, false);
-        let mut can_repair = plan.is_available;
-        // A record can straddle two portions. It is saved only if both say so.
-        let mut segments = BTreeMap::new();
+        let mut unconfirmed_records = Vec::new();
+        let mut segments = BTreeMap::<(StreamKey, ChainRange), _>::new();
         let (mut tombstones, mut citations, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
         let (revocations, mut revoked) = (Revocations::new(&plan.robot), Vec::new());
         for (stream, portion) in &plan.portions {
@@ -101,11 +106,11 @@ impl Fetcher {
                 if sequences.is_empty() {
                     continue;
                 }
-                let page = match plan.find_records(stream, &sequences) {
+                let (page, sender) = match plan.find_records(stream, &sequences) {
                     (records, _) if records.is_empty() => {
-                        self.read_page(&mut holders, *stream, sequences.clone()).await
+                        (self.read_page(&mut holders, *stream, sequences.clone()).await, holders.first().copied())
                     }
-                    (records, remainder) => Some(Page { records, remainder }),
+                    (records, remainder) => (Some(Page { records, remainder }), None),
                 };
                 let Some(page) = page else {
                     if !self.is_last_attempt {
@@ -124,11 +129,9 @@ impl Fetcher {
                 let is_on_quorum = |record: &StoredRecord| {
                     portion.is_saved && (record.is_tombstone() || plan.is_record_saved(record.get_summary()))
                 };
-                let unsaved = Vec::from_iter(page.records.iter().filter(|record| !is_on_quorum(record)).cloned());
-                if !unsaved.is_empty() && can_repair {
-                    can_repair = self.repair_records(unsaved).await;
-                }
-                // The repair has written the records with their withheld payloads.
+                // A repair writes the records with their withheld payloads.
+                let unconfirmed = page.records.iter().filter(|record| !is_on_quorum(record));
+                unconfirmed_records.extend(unconfirmed.map(|record| (sender, record.clone())));
                 let records = self.filter_records(page.records).await?;
                 tombstones.extend(records.iter().filter(|record| record.is_tombstone()).cloned());
                 for record in records.iter().filter(|record| !record.is_tombstone()) {
@@ -140,13 +143,20 @@ impl Fetcher {
                     citations.extend(record.metadata.iter_citation_digests());
                     has_expired_payloads |= record.get_summary().flags.intersects(SummaryFlags::REDACTED);
                     revoked.extend(revocations.find_defect(record));
-                    let is_saved = can_repair || is_on_quorum(record);
+                    // A record can straddle two portions. It is saved only if both say so.
+                    let is_saved = is_on_quorum(record);
                     (segments.entry((*stream, record.get_summary().range)))
                         .and_modify(|segment: &mut EvidenceSegment| segment.is_saved &= is_saved)
                         .or_insert_with(|| EvidenceSegment::from_record(record, is_saved));
                 }
                 parts.push(page.remainder);
             }
+        }
+        let saved_starts = self.save_unconfirmed_records(plan, unconfirmed_records).await;
+        for ((stream, range), segment) in &mut segments {
+            // The filter of expired payloads can have cut off the start of the record.
+            let start = saved_starts.get(&(*stream, range.last_hash));
+            segment.is_saved |= start.is_some_and(|start| *start <= range.sequences.first);
         }
         merge_adjacent_defects(&mut revoked);
         merge_adjacent_defects(&mut unreadable);
@@ -164,6 +174,52 @@ impl Fetcher {
             revoked,
             is_available,
         })
+    }
+
+    /// Saves those of `records` that no quorum has served, each with the replica that served it if that is known.
+    /// Returns the first sequence of each record that is now saved, by its stream and last hash.
+    async fn save_unconfirmed_records(
+        &self,
+        plan: &RobotPlan,
+        records: Vec<(Option<NodeId>, StoredRecord)>,
+    ) -> BTreeMap<(StreamKey, Hash), u64> {
+        let mut saved_starts = BTreeMap::new();
+        let mut mark_saved = |stream, range: &ChainRange| {
+            let start = saved_starts.entry((stream, range.last_hash)).or_insert(u64::MAX);
+            *start = range.sequences.first.min(*start);
+        };
+        let (mut served_ranges, mut unsaved) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (sender, record) in records {
+            let Summary { stream, range, .. } = *record.get_summary();
+            served_ranges.entry(stream).or_default().extend(sender.map(|node| (node, range)));
+            unsaved.insert((stream, range), record);
+        }
+        for (stream, ranges) in served_ranges {
+            for ((_, range), replicas) in ranges.iter().zip(list_replicas(&ranges)) {
+                let is_quorum = |set| has_quorum(set, |node| replicas.contains(&node));
+                if replicas.len() >= QUORUM_SIZE && plan.replica_sets.iter().any(is_quorum) {
+                    unsaved.remove(&(stream, *range));
+                    mark_saved(stream, range);
+                }
+            }
+        }
+        let mut unsaved = Vec::from_iter(unsaved.into_values());
+        while plan.is_available && !unsaved.is_empty() {
+            let mut byte_count = 0;
+            let batch = unsaved.iter().take_while(|record| {
+                byte_count += record.segment.len();
+                byte_count - record.segment.len() < REPAIR_BATCH_BYTES
+            });
+            let batch = Vec::from_iter(batch.cloned());
+            let record_count = batch.len();
+            if !self.repair_records(batch).await {
+                break;
+            }
+            for record in unsaved.drain(..record_count) {
+                mark_saved(record.get_summary().stream, &record.get_summary().range);
+            }
+        }
+        saved_starts
     }
 
     /// Returns `records` without their expired payloads.

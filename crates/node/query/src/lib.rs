@@ -12,6 +12,7 @@
 mod alignment;
 mod ancestor_loader;
 mod ancestors;
+mod branch_copies;
 mod bundle_body;
 mod client_query;
 mod cluster;

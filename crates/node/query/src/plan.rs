@@ -34,6 +34,8 @@ pub(crate) struct RobotPlan {
     pub(crate) common_sequences: Vec<(StreamKey, SequenceSet)>,
     /// For each stream, all entries that a quorum holds. A record can extend past the portion for which it is read.
     pub(crate) saved_sequences: Vec<(StreamKey, SequenceSet)>,
+    /// The sets of which a quorum must hold a saved entry.
+    pub(crate) replica_sets: Vec<ReplicaSet>,
     /// Whether a replica holds one unbroken run from before the window to after it.
     pub(crate) spans_window: bool,
     pub(crate) omissions: Omissions,
@@ -166,6 +168,7 @@ impl RobotPlan {
             has_subjects: false,
             common_sequences: Vec::new(),
             saved_sequences: Vec::new(),
+            replica_sets: Vec::new(),
             spans_window: false,
             omissions: Omissions::default(),
             skipped: Vec::new(),
@@ -179,7 +182,7 @@ impl RobotPlan {
         streams: &[(StreamKey, &mut StreamViews)],
         replica_sets: &[ReplicaSet],
     ) -> Self {
-        let mut plan = Self::new(robot, is_available);
+        let mut plan = Self { replica_sets: replica_sets.to_vec(), ..Self::new(robot, is_available) };
         for (stream, views) in streams {
             let portions = views.split(&views.get_needed_sequences(), replica_sets);
             plan.is_available &= !views.iter_searches().map(|it| it.is_fork_unreadable).min().unwrap_or(false);
@@ -220,6 +223,7 @@ impl RobotPlan {
     pub(crate) fn extend(&mut self, later: Self) {
         self.portions.extend(later.portions);
         self.saved_sequences.extend(later.saved_sequences);
+        self.replica_sets.extend(later.replica_sets);
         self.omissions.undated.extend(later.omissions.undated);
         self.omissions.last_retained.extend(later.omissions.last_retained);
         self.omissions.discontinuities.extend(later.omissions.discontinuities);

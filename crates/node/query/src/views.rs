@@ -205,12 +205,13 @@ impl StreamViews {
         (!skipped.sequences.is_empty()).then_some(skipped)
     }
 
-    /// Whether a replica of the quorum lacks an entry that another found to be needed.
+    /// Whether a replica of the quorum lacks an entry that another found to be needed, or a branch.
     pub(crate) fn has_needed_difference(&self) -> bool {
         let lacks_needed =
             |view: &StreamLookup| !self.get_needed_sequences().subtract(&get_held_sequences(view)).is_empty();
         let has_equal_ranges = self.iter_lookups().all(|view| view.ranges == self.views[0].1.ranges);
-        self.quorum_count == 1 || (!has_equal_ranges && self.iter_lookups().any(lacks_needed))
+        let has_other_branch = || list_branch_checks(&self.list_holdings()).is_none();
+        self.quorum_count == 1 || (!has_equal_ranges && (self.iter_lookups().any(lacks_needed) || has_other_branch()))
     }
 
     pub(crate) fn split(&self, needed: &SequenceSet, replica_sets: &[ReplicaSet]) -> Vec<Portion> {

@@ -32,3 +32,33 @@ async fn node_that_cannot_save_what_it_lists_marks_its_response_as_degraded() {
     .await;
     assert_eq!(headers.get("cbb-degraded").map(|value| value.to_str().unwrap()), Some("replicas"));
 }
+
+#[tokio::test]
+async fn forked_events_of_a_quorum_are_saved_without_another_write() {
+    let cluster = start_with_robots(crate::node_faults::FAULT_SETTING, &["cart"]).await;
+    let start = Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "enter"})).await;
+    let copy =
+        std::process::Command::new("cp").args(["-r", "cart", "image"]).current_dir(cluster.get_path("")).status();
+    assert!(copy.unwrap().success());
+    record_event(&cluster, "cart", json!({"type": "first_branch"})).await;
+    let fill_disk = async |index| {
+        let faults = NodeFaults { available_bytes: Some(100 << 20), ..Default::default() };
+        crate::node_faults::set_faults(&cluster, index, faults);
+        crate::node_faults::wait_for_problem(&cluster, index, "full").await;
+    };
+    // The first node misses the second branch, and then no quorum write can succeed.
+    fill_disk(0).await;
+    record_event(&cluster, "image", json!({"type": "second_branch"})).await;
+    fill_disk(1).await;
+    for index in 0..3 {
+        let request = json!({"selection": {"site": "plant", "from": start, "to": Timestamp::now()}});
+        let client = cluster.nodes.client().with_single_endpoint(index);
+        let answer: Value = client.post_json("/v1/query", &request).await.unwrap();
+        let events = answer["events"].as_array().unwrap().iter().map(|event| json!([event["type"], event["saved"]]));
+        let mut actual = Vec::from_iter(events.map(|event| event.to_string()));
+        actual.sort();
+        let expected = ["enter", "first_branch", "second_branch"].map(|name| json!([name, true]).to_string());
+        assert_eq!(actual, expected, "node index {index}");
+    }
+}
