@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use crate::catalog::{ExtentId, get_extent_id};
 use crate::follower::follow_expiry_set;
 use crate::garbage::CollectedCatalogs;
-use crate::identity::monitor_identity;
+use crate::identity::{monitor_identity, update_links_periodically};
 use crate::losses::{follow_losses, poll_lost_objects};
 use crate::objects::Objects;
 use crate::pass::Pass;
@@ -49,6 +49,8 @@ pub struct ArchiveOptions {
     pub compression_level: i32,
     /// Added to every read, so that a benchmark can imitate a distant store.
     pub injected_read_delay: Duration,
+    /// Where the node keeps hard links to the objects of a shared directory on its own file system.
+    pub link_directory: Option<std::path::PathBuf>,
 }
 
 impl Default for ArchiveOptions {
@@ -60,6 +62,7 @@ impl Default for ArchiveOptions {
             object_bytes: 64 << 20,
             compression_level: BlockCodec::new(0).level,
             injected_read_delay: Duration::ZERO,
+            link_directory: None,
         }
     }
 }
@@ -330,7 +333,8 @@ impl Archive {
             platform,
             store,
             is_shared: backend.is_shared(),
-            objects: Objects::new(backend, move || id_source.get_archive_id(), options.injected_read_delay),
+            objects: Objects::new(backend, move || id_source.get_archive_id(), options.injected_read_delay)
+                .with_links(options.link_directory.clone()),
             cluster,
             codec: BlockCodec { level: options.compression_level, ..BlockCodec::new(digest_secret) },
             options,
@@ -362,6 +366,7 @@ impl Archive {
         tasks.spawn(run_schedule(context.clone()));
         tasks.spawn(monitor_identity(context.clone()));
         if context.is_shared {
+            tasks.spawn(update_links_periodically(context.clone()));
             tasks.spawn(follow_losses(context.clone()));
             tasks.spawn(poll_lost_objects(context.clone()));
         } else {

@@ -237,6 +237,10 @@ impl Context {
         replaced: &BTreeSet<ExtentId>,
         position: &mut Position,
     ) -> Result<ImportBatch, ArchiveError> {
+        // The import lets the store drop its own copies.
+        if !extents.is_empty() {
+            self.objects.update_links().await;
+        }
         // A private object is deleted as soon as this node's index no longer refers to it.
         let get_required_object = |extent: &Extent| match !self.is_shared || self.store.has_lower_generation(extent) {
             // A lifecycle rule may remove any version but the current one.

@@ -127,3 +127,11 @@ pub(crate) async fn monitor_identity(context: Arc<Context>) {
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
 }
+
+/// Removes the links of deleted objects soon, because those can hold expired payloads.
+pub(crate) async fn update_links_periodically(context: Arc<Context>) {
+    loop {
+        context.objects.update_links().await;
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+}

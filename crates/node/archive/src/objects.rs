@@ -1,8 +1,11 @@
 //! Requests to the object store.
 
+mod links;
+
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -17,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use self::links::ObjectLinks;
 use crate::direct_upload::upload_directly;
 use crate::identity::get_marker_path;
 use crate::stalled_objects::StalledObjects;
@@ -88,6 +92,7 @@ pub(crate) struct Objects {
     /// The start of the first read of the marker since the last reply within [`READ_TIMEOUT`]. That read is repeated every 2 s.
     silence_start: Mutex<Option<Instant>>,
     stalled_objects: StalledObjects,
+    links: Option<Arc<ObjectLinks>>,
     /// Grows with each step of a pass, an import or a scrub.
     pub progress_count: AtomicU64,
 }
@@ -107,7 +112,32 @@ impl Objects {
             object_permits: Semaphore::new(MAX_BLOCKED_OBJECT_READS).into(),
             silence_start: Mutex::default(),
             stalled_objects: StalledObjects::default(),
+            links: None,
             progress_count: AtomicU64::default(),
+        }
+    }
+
+    /// Keeps hard links to the objects of a shared directory in `link_directory`.
+    pub fn with_links(self, link_directory: Option<PathBuf>) -> Self {
+        let object_directory = self.backend.get_file_path(OBJECTS_PREFIX).filter(|_| self.backend.is_shared());
+        let links =
+            object_directory.zip(link_directory).map(|(objects, links)| ObjectLinks::new(objects, links).into());
+        Self { links, ..self }
+    }
+
+    async fn run_on_links<T: Send + 'static>(&self, job: impl FnOnce(&ObjectLinks) -> T + Send + 'static) -> Option<T> {
+        let links = self.links.clone()?;
+        tokio::task::spawn_blocking(move || job(&links)).await.ok()
+    }
+
+    /// Brings the hard links up to date, unless the archive's marker is absent.
+    pub async fn update_links(&self) {
+        let marker = (self.get_archive_id)().and_then(|id| self.backend.get_file_path(&get_marker_path(id)));
+        let Some(marker) = marker else { return };
+        if let Some(Err(error)) = self.run_on_links(move |links| links.update_links(&marker)).await
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "cannot link the archive's objects into the data directory");
         }
     }
 
@@ -160,6 +190,11 @@ impl Objects {
 
     pub async fn write_identity_marker(&self, archive_id: u64) -> Result<(), ArchiveError> {
         self.backend.check_mount().await?;
+        if let Some(Ok(true)) = self.run_on_links(ObjectLinks::is_unprotected_mount_point).await {
+            let reason = "archive.directory is an empty directory of the root file system; check the mount, \
+                          or create any file in the directory if it is meant to be on that disk";
+            return Err(ArchiveError::Identity(reason.into()));
+        }
         self.upload(get_marker_path(archive_id), PutPayload::new()).await.map(drop)
     }
 
@@ -320,7 +355,11 @@ impl Objects {
             Err(match self.get_metadata(object).await {
                 Ok(None) => match self.check_location().await {
                     Ok(()) => ColdError::Damaged("the object is missing".into()),
-                    Err(error) => ColdError::Unavailable(error.to_string()),
+                    Err(error) => {
+                        let (path, range) = (object.path.clone(), range.clone());
+                        let bytes = self.run_on_links(move |links| links.read_hidden_range(&path, range)).await;
+                        return bytes.flatten().ok_or_else(|| ColdError::Unavailable(error.to_string()));
+                    }
                 },
                 Ok(Some(ObjectMeta { size, .. })) if size < range.end => {
                     ColdError::Damaged(format!("the object is truncated to {size} bytes"))

@@ -59,7 +59,9 @@ async fn unmounted_directory_is_reported_and_neither_written_to_nor_taken_for_da
     std::fs::create_dir(&mount).unwrap();
     for is_restarted in [false, true] {
         if is_restarted {
-            restart_nodes(&cluster, |_| ()).await;
+            // A real volume is another file system, to which no node has links.
+            restart_nodes(&cluster, |directory| std::fs::remove_dir_all(directory.join("archive-links")).unwrap())
+                .await;
             assert_eq!(list_reasons(&run_query(&cluster, &old.selection).await), ["cart replicas_unavailable"]);
         }
         wait_for_problem(&cluster, PROBLEM).await;
@@ -217,8 +219,7 @@ async fn known_issue_replaced_disk_stays_recovering_while_an_unadopted_store_han
 }
 
 #[tokio::test]
-#[should_panic(expected = "the mount hides the archived events")]
-async fn known_issue_first_pass_writes_below_a_missing_mount() {
+async fn events_that_were_archived_below_a_missing_mount_are_served_after_it_returns() {
     // The empty directory stands for a mount point that `/etc/fstab` lacks.
     let cluster = start_with_mounted_archive().await;
     let incident = Incident::record(&cluster, &[json!({"type": "brake"})]).await;
@@ -229,4 +230,5 @@ async fn known_issue_first_pass_writes_below_a_missing_mount() {
     restart_nodes(&cluster, |_| ()).await;
     let answer = run_query(&cluster, &incident.selection).await;
     assert_eq!(list_types(&answer["events"]), ["brake"], "the mount hides the archived events");
+    wait_for_problem(&cluster, PROBLEM).await;
 }

@@ -34,6 +34,8 @@ pub struct ArchiveConfig {
     /// The store of the deterministic simulation, which replaces `directory` and `s3`. No file can set it.
     #[serde(skip)]
     pub injected_backend: Option<Backend>,
+    #[serde(skip)]
+    link_directory: Option<PathBuf>,
 }
 
 /// The `[archive.s3]` table; see [`S3Options`].
@@ -54,7 +56,8 @@ struct S3Config {
 
 impl ArchiveConfig {
     /// Checks the table, and resolves its relative paths against `base_directory`.
-    pub(super) fn resolve(&mut self, base_directory: &Path) -> Result<(), NodeConfigError> {
+    pub(super) fn resolve(&mut self, base_directory: &Path, data_directory: &Path) -> Result<(), NodeConfigError> {
+        self.link_directory = Some(data_directory.join("archive-links"));
         let secret_file = self.s3.as_mut().map(|s3| &mut s3.secret_access_key_file);
         for path in self.directory.iter_mut().chain(secret_file) {
             *path = base_directory.join(&*path);
@@ -92,6 +95,7 @@ impl ArchiveConfig {
             object_bytes: self.object_mib.map_or(defaults.object_bytes, |mib| (mib.get() as usize) << 20),
             compression_level: self.compression_level.unwrap_or(defaults.compression_level),
             injected_read_delay: Duration::from_millis(self.injected_read_delay_ms.into()),
+            link_directory: self.link_directory.clone(),
         }
     }
 

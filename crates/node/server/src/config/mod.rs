@@ -281,7 +281,7 @@ impl NodeConfig {
         {
             *path = base_directory.join(&*path);
         }
-        config.archive.resolve(base_directory)?;
+        config.archive.resolve(base_directory, &config.data_directory)?;
         config.validate()?;
         Ok(config)
     }
