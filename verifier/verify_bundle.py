@@ -3231,7 +3231,7 @@ def judge_stream(robot: Robot, runs: list[Run], leaves: list[FirstLeaf], header:
 
 
 def judge_robot(robot: Robot, runs: list[Run], view: WitnessView, header: Header) -> int:
-    verdicts = []
+    verdicts = [OVERLAPPING for span in robot.missing_spans if span.reason == "fork"]
     for seal in robot.get_standalone_seals():
         leaves = view.leaves.get((seal.chain, SEALED), [])
         binding = [f for f in leaves if f.leaf.binds_seal(seal) and f.find_range(seal.sequence)]

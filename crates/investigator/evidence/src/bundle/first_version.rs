@@ -153,7 +153,9 @@ fn judge_robot(header: &EvidenceHeader, robot: &DecodedRobot, runs: &[Run<'_>], 
                 false => judge_fork(runs[0].chain),
             }
         });
-    seal_verdicts.chain(stream_verdicts).max().unwrap_or(Verdict::Unconfirmed)
+    // The first leaves prove one branch, whichever others the bundle has at the same sequences.
+    let fork_verdict = robot.is_incomplete_by_fork().then_some(Verdict::Overlapping);
+    seal_verdicts.chain(stream_verdicts).chain(fork_verdict).max().unwrap_or(Verdict::Unconfirmed)
 }
 
 /// Returns the leaves that end with `seal` and were the first for its entry.

@@ -189,6 +189,20 @@ impl Suite {
         }
     }
 
+    fn add_fork_with_both_branches(&mut self) {
+        let (mut forked, mut rewritten) = (self.read_vector("witnessed"), self.read_vector("resigned-and-logged-late"));
+        let segments = &mut forked.find_robot("forklift").segments;
+        let mut branch = rewritten.find_robot("forklift").segments.clone();
+        branch.retain(|other| segments.iter().all(|own| own.bytes != other.bytes));
+        segments.extend(branch);
+        forked.0.log_proofs.merge(rewritten.0.log_proofs);
+        let record = &mut forked.find_robot("forklift").record;
+        let (chain, reason) = (record.chains[0].id, Reason::Fork);
+        record.defects.push(DefectRecord { chain, reason, first_sequence: 20, last_sequence: 20 });
+        let title = ("both-branches", "Both branches of a fork, of which only one was the first");
+        self.add(title, Ok(&["first_version", "overlapping"]), self.log_again(&forked));
+    }
+
     fn add_rewritten_times(&mut self) {
         let mut shifted = self.read_vector("shifted-receipts");
         // The shift pulls in a later event, whose payload the bundle lacks.
@@ -328,6 +342,7 @@ pub fn list_cases(directory: &'static str) -> Vec<Case> {
     let mut suite = Suite { directory, cases: Vec::new() };
     suite.add_honest_histories();
     suite.add_rewritten_chains();
+    suite.add_fork_with_both_branches();
     suite.add_rewritten_times();
     suite.add_rewritten_rosters();
     suite.directory = "bundles-version-2";
