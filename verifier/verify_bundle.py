@@ -957,7 +957,8 @@ def read_robot_segment(reader: Reader, record: RobotRecord, fleet: bytes) -> Seg
         require(any(chain.id == segment.chain for chain in record.chains), "unregistered chain")
         if segment.entries[0].sequence == 0:
             genesis_fleet, name, key, _ = decode_genesis(segment.entries[0].payload or b"")
-            is_own = (genesis_fleet, name) == (fleet, record.name) and key in record.keys
+            names = (record.name, re.sub(r"~[0-9a-f]{12}\Z", "", record.name))
+            is_own = genesis_fleet == fleet and name in names and key in record.keys
             require(is_own, "cbb.genesis names another fleet, robot or key")
     except VerificationError as error:
         raise VerificationError(f"invalid segment of robot {record.name!r}: {error}") from error

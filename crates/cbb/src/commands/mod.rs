@@ -21,6 +21,7 @@ mod hold;
 mod log;
 mod login;
 mod node;
+mod node_import;
 mod node_operations;
 mod placement;
 mod query;

@@ -33,6 +33,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
   cbb node replace-disk node-3
   cbb node rotate-key node-3
   cbb node declare-lost node-3
+  cbb node import /mnt/old-disk/cbb
+  cbb node abandon-import replicas-1-2-3
   cbb node remove node-4\n\nSIGTERM or SIGINT stops the node gracefully."
 )]
 pub struct Arguments {

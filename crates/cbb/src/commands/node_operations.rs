@@ -51,6 +51,17 @@ pub enum Command {
     },
     /// Remove a drained or lost node for good; waits until a lost node's shards have moved
     Remove(WaitArguments),
+    /// Verify and save what a copy of a node's data directory holds; repeatable, and never changes DIR
+    Import {
+        /// The data_directory of a stopped node of this cluster, or a copy of it
+        #[arg(value_name = "DIR")]
+        directory: std::path::PathBuf,
+    },
+    /// End a pending import whose disks are gone, and record the possible loss
+    AbandonImport {
+        /// The import's name, as `cbb status` shows it
+        name: String,
+    },
     /// Change the given properties of a node; its shards move if they must
     Update {
         /// The node's name
@@ -158,6 +169,11 @@ pub async fn run(command: Command, context: &Context) -> CommandResult {
                 ),
                 false => (false, format!("{node} is not removed yet.")),
             }
+        }
+        Command::Import { directory } => return super::node_import::run(&directory, client).await,
+        Command::AbandonImport { name } => {
+            client.post_json::<()>(ABANDON_IMPORT_PATH, &PendingImportName { name: name.clone() }).await?;
+            (true, format!("Import {name} is abandoned. `cbb findings` names what can be lost."))
         }
         Command::Update { node, address, api_address, failure_domain, labels } => {
             let labels = labels.map(FromIterator::from_iter);

@@ -195,7 +195,8 @@ impl SegmentDecoder<'_> {
                 match event {
                     SystemEvent::Genesis(genesis)
                         if genesis.fleet != self.header.fleet
-                            || genesis.robot != self.record.name
+                            || ![&*self.record.name, cbb_format::get_genesis_name(&self.record.name)]
+                                .contains(&&*genesis.robot)
                             || !self.record.keys.contains(&genesis.public_key) =>
                     {
                         return Err(EvidenceError::WrongGenesis {

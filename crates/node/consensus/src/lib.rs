@@ -34,5 +34,5 @@ pub use error::ControlError;
 pub use positions::{open_position, seal_position};
 pub use proposer::MAX_COMMAND_BYTES;
 pub use resynchronization::supersede_diverged_state;
-pub use superseded::{PendingRecovery, recover_superseded_states, save_superseded_state};
+pub use superseded::{read_control_states, read_superseded_state, save_superseded_state};
 pub use transport::{RequestHandler, Transport};

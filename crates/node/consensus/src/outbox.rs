@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::{
-    Command, CommandError, ControlState, MAX_FINDINGS_PER_ROBOT_AND_KIND, MAX_NOTE_BYTES, NodeStatus, validate_name,
+    Command, CommandError, ControlState, ImportCommand, MAX_FINDINGS_PER_ROBOT_AND_KIND, MAX_NOTE_BYTES, NodeStatus,
+    validate_name,
 };
 use cbb_format::{Finding, FindingId, FindingKind, NodeId, RobotId};
 use futures::future::join_all;
@@ -223,7 +224,9 @@ impl Member {
                     self.outbox.append(removal);
                 } else {
                     let LossDeclaration { node, time, actor } = declaration;
-                    pending.push((Command::SetNodeStatus { node, status: NodeStatus::Lost, time, actor }, removal));
+                    let change = Command::SetNodeStatus { node, status: NodeStatus::Lost, time, actor };
+                    let import = Command::Import(ImportCommand::AwaitLostReplicas { node, time });
+                    pending.push((Command::Atomic(vec![change, import]), removal));
                 }
             }
             pending.extend(findings.into_iter().map(|finding| {

@@ -1,20 +1,19 @@
-//! Keeps the state of a disk that has survived, until the restored cluster has taken over what only it has.
+//! Keeps the state of a disk that has survived until the cluster has imported it, and reads the states of any disk.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use cbb_control_state::{Command, ControlState, NodeStatus, RECOVERY_PASS_COUNT};
-use cbb_format::{Finding, FindingKind, RobotId};
+use cbb_control_state::ControlState;
 use cbb_platform::{Platform, WorkClass};
 
+use crate::ControlError;
 use crate::bootstrap::NO_LEADER;
 use crate::encoding::{read_optional_file, replace_file};
 use crate::journal::Journal;
 use crate::raft::log_store::LOG_FILE_NAME;
 use crate::raft::state_machine::{AppliedState, SNAPSHOT_FILE_NAME, StateStore};
-use crate::{Control, ControlError};
 
-/// Keeps one node's proposals far below the limit of its queue.
-const COMMANDS_PER_BATCH: usize = 1024;
+/// The extension of the files of a state that is out of force.
+const SUPERSEDED_EXTENSION: &str = "before-restore";
 
 /// Takes the state in `control_directory` out of force, so that its node cannot vote for it and fetches the restored
 /// one. Copies it to a file in `output_directory` first, and returns the cause if that fails. A restored state with
@@ -31,8 +30,11 @@ pub async fn save_superseded_state(
         Ok(applied) if is_unstarted(&applied) => return Ok(None),
         Ok(applied) if applied.log_id.is_none() => None,
         Ok(applied) => {
-            let path = output_directory.join(format!("{:020}", applied.state.version));
-            let result = replace_file(platform, &path, applied.encode_snapshot().snapshot).await;
+            // Two histories can reach one version.
+            let snapshot = applied.encode_snapshot().snapshot;
+            let checksum = cbb_format::codec::compute_checksum(&snapshot);
+            let path = output_directory.join(format!("{:020}-{checksum:08x}", applied.state.version));
+            let result = replace_file(platform, &path, snapshot).await;
             result.map_err(|error| ControlError::storage(path, error))?;
             None
         }
@@ -41,7 +43,7 @@ pub async fn save_superseded_state(
     let (file_system, directory) = (platform.file_system.clone(), control_directory.to_owned());
     let rename_files = move || {
         for path in [LOG_FILE_NAME, SNAPSHOT_FILE_NAME].map(|name| directory.join(name)) {
-            match file_system.rename(&path, &path.with_added_extension("before-restore")) {
+            match file_system.rename(&path, &path.with_added_extension(SUPERSEDED_EXTENSION)) {
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
                 result => result.and_then(|()| file_system.sync_directory(&directory))?,
             }
@@ -58,105 +60,30 @@ async fn read_state(platform: &Platform, directory: &Path) -> Result<AppliedStat
     store.replay_log().map_err(|error| ControlError::storage(directory, error))
 }
 
-/// A superseded state whose changes are committed. Each start recovers it again until its file is deleted.
-pub struct PendingRecovery {
-    /// The old and the new id of each robot that was enrolled again. This node may hold records under the old one.
-    pub successors: Vec<(RobotId, RobotId)>,
-    path: PathBuf,
-}
-
-impl PendingRecovery {
-    /// Deletes the file of the superseded state.
-    pub async fn delete_file(self, platform: &Platform) -> Result<(), ControlError> {
-        let (file_system, path) = (platform.file_system.clone(), self.path.clone());
-        let removal = platform.run_blocking(WorkClass::Disk, move || file_system.remove_file(&path));
-        removal.await.map_err(|error| ControlError::storage(self.path, error))
-    }
-}
-
-/// Commits what only the states in `directory` have, and reports the robots that conflict. Returns the states that have
-/// successors, and deletes the files of the others.
-pub async fn recover_superseded_states(
+/// Returns the state in force in `control_directory`, and the last one that was taken out of force. It changes no file.
+pub async fn read_control_states(
     platform: &Platform,
-    control: &Control,
-    directory: &Path,
-) -> Result<Vec<PendingRecovery>, ControlError> {
-    let (file_system, owned_directory) = (platform.file_system.clone(), directory.to_owned());
-    let names = match platform.run_blocking(WorkClass::Disk, move || file_system.list_directory(&owned_directory)).await
-    {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(Vec::new()),
-        result => result.map_err(|error| ControlError::storage(directory, error))?,
+    control_directory: &Path,
+) -> Vec<Result<ControlState, ControlError>> {
+    let (overlay, mut results) = (platform.with_overlay(), Vec::new());
+    results.push(read_state(&overlay, control_directory).await);
+    let (file_system, directory) = (overlay.file_system.clone(), control_directory.to_owned());
+    let rename_files = move || {
+        for path in [LOG_FILE_NAME, SNAPSHOT_FILE_NAME].map(|name| directory.join(name)) {
+            // A missing file is read as an empty one.
+            let _ = file_system.remove_file(&path);
+            let _ = file_system.rename(&path.with_added_extension(SUPERSEDED_EXTENSION), &path);
+        }
     };
-    let mut recoveries = Vec::new();
-    for name in names {
-        let path = directory.join(name);
-        let (bytes, _) = read_optional_file(platform, &path).await?.unwrap_or_default();
-        let applied = AppliedState::decode_snapshot(&bytes, &path)?;
-        let Some(applied) = applied.filter(|applied| applied.state.fleet.id == control.get_state().fleet.id) else {
-            tracing::error!(path = %path.display(), "a superseded control state is damaged or of another cluster");
-            continue;
-        };
-        control.confirm_version().await?;
-        let node = control.get_node_id();
-        // Replicas do not wait for the data of a lost node. The leader reactivates one that it hears from.
-        if control.get_state().nodes.get(node).is_some_and(|node| node.status == NodeStatus::Lost) {
-            return Err(ControlError::Unavailable(format!("node {node} is still declared lost")));
-        }
-        for _ in 0..RECOVERY_PASS_COUNT {
-            let state = control.get_state();
-            let late_node = (!state.is_being_restored()).then_some(node);
-            propose_commands(control, state.list_late_recovery_commands(&applied.state, late_node)).await?;
-        }
-        let commands = control.get_state().list_replica_commands(&applied.state, node);
-        propose_commands(control, commands).await?;
-        let state = control.get_state();
-        let robots = state.list_unrecovered_robots(&applied.state).into_iter();
-        let commands = robots.filter_map(|old| state.create_placeholder_command(&applied.state, old)).collect();
-        propose_commands(control, commands).await?;
-        propose_commands(control, report_unrecovered_robots(platform, control, &applied.state)).await?;
-        let state = control.get_state();
-        let robots = state.list_unrecovered_robots(&applied.state).into_iter();
-        let successors = robots.filter_map(|old| Some((old.id, state.find_successor(&applied.state, old)?.id)));
-        let recovery = PendingRecovery { successors: successors.collect(), path };
-        match recovery.successors.is_empty() {
-            true => recovery.delete_file(platform).await?,
-            false => recoveries.push(recovery),
-        }
-    }
-    Ok(recoveries)
+    platform.run_blocking(WorkClass::Disk, rename_files).await;
+    results.push(read_state(&overlay, control_directory).await);
+    results.retain(|result| !result.as_ref().is_ok_and(|applied| applied.log_id.is_none()));
+    results.into_iter().map(|result| Ok(result?.state)).collect()
 }
 
-async fn propose_commands(control: &Control, commands: Vec<Command>) -> Result<(), ControlError> {
-    for batch in commands.chunks(COMMANDS_PER_BATCH) {
-        for result in control.propose_all(batch.to_vec()).await {
-            match result {
-                Err(ControlError::Refused(error)) => {
-                    tracing::warn!(%error, "cannot recover a change from before the restore")
-                }
-                result => drop(result?),
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Returns a report for each robot of `superseded` whose events no query can find.
-fn report_unrecovered_robots(platform: &Platform, control: &Control, superseded: &ControlState) -> Vec<Command> {
-    let (state, node) = (control.get_state(), control.get_node_id());
-    let mut commands = Vec::new();
-    for old in state.list_unrecovered_robots(superseded).into_iter().filter(|old| !state.is_merged(superseded, old)) {
-        let detail = format!(
-            "before the restore, robot {:?} had id={}, which cannot be recovered; the disk of node {node} may hold events \
-             of it that are not served, and answers name it as {:?}",
-            old.name,
-            old.id,
-            old.format_placeholder_name()
-        );
-        commands.push(Command::ReportFinding(Box::new(Finding {
-            robot: state.robots.get_by_name(&old.format_placeholder_name()).map(|robot| robot.id),
-            discriminator: old.id.0.into(),
-            ..Finding::new(FindingKind::RecorderLoss, node, platform.clock.get_wall_time(), detail)
-        })));
-    }
-    commands
+/// Returns the state in a file that [`save_superseded_state`] has written.
+pub async fn read_superseded_state(platform: &Platform, path: &Path) -> Result<ControlState, ControlError> {
+    let (bytes, _) = read_optional_file(platform, path).await?.unwrap_or_default();
+    let applied = AppliedState::decode_snapshot(&bytes, path)?;
+    Ok(applied.ok_or_else(|| ControlError::storage(path, "the checksum of the superseded state does not match"))?.state)
 }

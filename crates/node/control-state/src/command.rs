@@ -105,20 +105,25 @@ pub enum Command {
     /// Adds the keys that a node had before a restore to its former ones, so that what they signed verifies. An unknown
     /// node is registered as removed. Idempotent.
     RecoverNodeKeys(Box<Node>),
-    /// Adds the earlier service and chains of a robot that was enrolled again after a restore. Idempotent.
+    /// Adds the earlier service and chains of a robot that was enrolled again. Only earlier releases propose it.
     MergeRobotHistory { robot: RobotId, enrolled_at: i64, chains: Vec<RobotChain> },
     /// Puts `sites` before those of a robot that was enrolled again after a restore, which makes that enrolment a move.
-    /// Idempotent.
+    /// Only earlier releases propose it.
     PrependRobotSites { robot: RobotId, sites: Vec<SiteInterval> },
     /// Inserts `locations` into those of `robot`, in the order of their `since`. Idempotent.
     MergeFixedLocations { robot: RobotId, locations: Vec<FixedLocation> },
     /// Registers a robot without keys or chains, which answers name in place of one that a restore could not recover.
-    /// It has no effect if a robot is called `name`.
+    /// It has no effect if a robot is called `name`. Only earlier releases propose it.
     AddPlaceholderRobot { name: String, site_history: Vec<SiteInterval>, retired_at: Option<i64> },
     /// Records that committed heads cover each audit entry that `node` wrote in `period`. Idempotent.
     AttestAudit { node: NodeId, period: AttestedPeriod },
     /// Changes the eras or the gaps.
     Lineage(LineageCommand),
+    /// Changes the pending imports.
+    Import(ImportCommand),
+    /// Adds a robot of another history to the robot that has its name and one of its chains or keys, or that has replaced
+    /// it. Otherwise registers it, as a namesake if its name is taken. Idempotent.
+    ImportRobot(Box<ImportedRobot>),
 }
 
 impl Command {
@@ -131,6 +136,7 @@ impl Command {
                 | Self::UpdateSite(_)
                 | Self::EnrollRobot(_)
                 | Self::RecoverRobots { .. }
+                | Self::ImportRobot(_)
                 | Self::MergeRobotHistory { .. }
                 | Self::PrependRobotSites { .. }
                 | Self::MergeFixedLocations { .. }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cbb_format::PublicKey;
-use cbb_format::{ChainId, KeyId, RobotId, ShardId, SiteId};
+use cbb_format::{ChainId, KeyId, RobotId, ShardId, SiteId, StreamKey};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,11 @@ impl Robot {
     /// Returns the robot's latest site, or `None` for a recorder robot.
     pub fn get_site(&self) -> Option<SiteId> {
         self.site_history.last().map(|site_interval| site_interval.site)
+    }
+
+    /// Returns the name in the robot's genesis entries, which is its own unless it is a namesake.
+    pub fn get_genesis_name(&self) -> &str {
+        cbb_format::get_genesis_name(&self.name)
     }
 
     /// Returns the key with `id`.
@@ -185,7 +190,29 @@ impl Robots {
         self.get(*self.by_name.get(name)?)
     }
 
-    /// Returns the robot that has the key with `id`, also if that key is revoked.
+    /// Iterates over the robot called `genesis_name`, and then over its namesakes.
+    pub fn iter_namesakes<'a>(&'a self, genesis_name: &str) -> impl Iterator<Item = &'a Arc<Robot>> {
+        let [start, end] = ['0', 'g'].map(|digit| Arc::<str>::from(format!("{genesis_name}~{digit}")));
+        let namesakes = self.by_name.range(start..end).filter_map(|(_, id)| self.get(*id));
+        let namesakes = namesakes.filter(move |robot| robot.get_genesis_name() == genesis_name);
+        self.get_by_name(genesis_name).into_iter().chain(namesakes)
+    }
+
+    /// Replaces each of `names` by the robots of that name, namesakes included, which have been in one of `sites`.
+    /// A name without such a robot stays.
+    pub fn expand_names(&self, names: &[String], sites: &[SiteId]) -> Vec<String> {
+        let mut expanded = Vec::new();
+        for name in names {
+            let robots =
+                self.iter_namesakes(name).filter(|it| it.site_history.iter().any(|it| sites.contains(&it.site)));
+            let namesakes = Vec::from_iter(robots.map(|robot| &robot.name));
+            expanded.extend(namesakes.is_empty().then(|| name.clone()));
+            expanded.extend(namesakes.into_iter().filter(|other| *other == name || !names.contains(other)).cloned());
+        }
+        expanded
+    }
+
+    /// Returns the robot that last added the key with `id`, also if that key is revoked.
     pub fn get_by_key_id(&self, id: KeyId) -> Option<&Arc<Robot>> {
         self.get(*self.by_key.get(&id)?)
     }
@@ -199,6 +226,12 @@ impl Robots {
     /// Returns the robot that writes `chain`.
     pub fn get_by_chain(&self, chain: &ChainId) -> Option<&Arc<Robot>> {
         self.get(*self.by_chain.get(chain)?)
+    }
+
+    /// Whether the chain of `stream` belongs to another robot. Another history has then given that robot the id in `stream`,
+    /// or a genesis entry has overruled a claim.
+    pub fn is_misfiled(&self, stream: &StreamKey) -> bool {
+        self.by_chain.get(&stream.chain).is_some_and(|owner| *owner != stream.robot)
     }
 
     /// Returns the first chain whose id starts with `prefix`, and its robot. Recorder robots have none.
@@ -241,12 +274,17 @@ impl Robots {
         })
     }
 
-    fn insert(&mut self, robot: Robot) {
+    pub(crate) fn insert(&mut self, robot: Robot) {
         let id = robot.id;
         if !robot.is_recorder {
             self.by_name.insert(robot.name.as_str().into(), id);
         }
-        self.by_key.extend(robot.keys.iter().map(|key| (key.id, id)));
+        for key in &robot.keys {
+            let owner_key = self.get_by_key_id(key.id).and_then(|owner| owner.get_key(key.id));
+            if owner_key.is_none_or(|owner_key| owner_key.added_at < key.added_at) {
+                self.by_key.insert(key.id, id);
+            }
+        }
         self.by_chain.extend(robot.chains.iter().map(|chain| (chain.id, id)));
         self.index_shard(id, robot.shard);
         robot.site_history.iter().for_each(|site_interval| self.by_site.insert(site_interval.site, id));

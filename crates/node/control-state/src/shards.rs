@@ -18,12 +18,6 @@ pub const QUORUM_SIZE: usize = 2;
 /// The nodes that store a shard. The first live one is the shard's primary.
 pub type ReplicaSet = [NodeId; REPLICA_COUNT];
 
-/// Whether `set` names one node three times. As a previous set, it marks data that only that node may hold: reads and
-/// copies need that node. No write was ever acknowledged by such a set.
-pub fn is_single_node_set(set: &ReplicaSet) -> bool {
-    set.iter().all(|node| *node == set[0])
-}
-
 /// A group of robots that are stored on the same nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
@@ -287,8 +281,8 @@ impl ControlState {
 
     pub(crate) fn recover_replicas(&mut self, id: ShardId, replicas: ReplicaSet) -> Result<(), CommandError> {
         let mut shard = Shard::clone(self.shards.require(id)?);
-        // A single node adds robots, which a copy that began in the present epoch would miss.
-        if is_single_node_set(&replicas) || !shard.has_replica_set(&replicas) {
+        // Earlier releases stored commands that name one node three times, each of which starts an epoch.
+        if BTreeSet::from(replicas).len() == 1 || !shard.has_replica_set(&replicas) {
             shard.previous.extend([replicas, shard.replicas]);
             shard.copied_by.clear();
             shard.epoch = self.version;

@@ -92,6 +92,9 @@ pub struct ControlState {
     /// What retention has deleted. Every read enforces it.
     #[serde(default)]
     pub expiry_set: cbb_expiry::ExpirySet,
+    /// The imports that have not ended.
+    #[serde(default)]
+    pub imports: Imports,
 }
 
 impl ControlState {
@@ -120,6 +123,7 @@ impl ControlState {
             audit_periods: Default::default(),
             lineage: Default::default(),
             expiry_set: Default::default(),
+            imports: Default::default(),
         };
         state.start_log_origin();
         state
@@ -195,6 +199,8 @@ impl ControlState {
                 self.add_placeholder_robot(name, site_history, retired_at)
             }
             Command::RecoverRobots { robots, replica_sets } => self.recover_robots(robots, replica_sets),
+            Command::Import(command) => self.apply_import_command(command),
+            Command::ImportRobot(imported) => self.import_robot(*imported),
             Command::RecoverShard(recovery) => self.recover_shard(*recovery),
             Command::RecoverReplicas { shard, replicas } => self.recover_replicas(shard, replicas),
             Command::CompleteRestoration { time } => self.complete_restoration(time),

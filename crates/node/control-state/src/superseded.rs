@@ -1,4 +1,4 @@
-//! Carries over what a restore would forget, from a state that it has superseded.
+//! Carries over what only a state of another history has: one that a restore has superseded, or that of an imported disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,16 +12,23 @@ use crate::*;
 pub const RECOVERY_PASS_COUNT: usize = 3;
 
 impl ControlState {
-    /// Returns the commands that add the sites, shards, robots, findings, holds, node labels, keys and authorities which only
+    /// Returns the commands that add the sites, shards, robots, findings, holds, node labels, keys, revocations and authorities which only
     /// `superseded` has, and that extend the retention rules and clock error bounds to its own. They undo no later change
     /// but a shorter rule or bound, so `superseded` may be of any age. One that conflicts with such a change fails.
     pub fn list_recovery_commands(&self, superseded: &Self) -> Vec<Command> {
-        self.list_late_recovery_commands(superseded, None)
+        self.list_merge_commands(superseded, true)
     }
 
-    /// As [`Self::list_recovery_commands`]. A `late_node` has returned after the end of the restoration, so the replicas
-    /// have recovered without it. The shards that get its robots then need that node until they have copied from it.
-    pub fn list_late_recovery_commands(&self, superseded: &Self, late_node: Option<NodeId>) -> Vec<Command> {
+    /// As [`Self::list_recovery_commands`], for the state of a disk whose records are imported. After the end of a
+    /// restoration, the shards of that disk are not recovered.
+    pub fn list_import_commands(&self, imported: &Self) -> Vec<Command> {
+        if self.contains_history(imported) && !self.is_being_restored() {
+            return Vec::new();
+        }
+        self.list_merge_commands(imported, self.is_being_restored())
+    }
+
+    fn list_merge_commands(&self, superseded: &Self, recovers_shards: bool) -> Vec<Command> {
         let mut commands = Vec::new();
         for LogKey { verifier_key, recorder_key, .. } in superseded.transparency.settings.keys.iter().cloned() {
             if self.transparency.settings.keys.iter().all(|key| key.verifier_key != verifier_key) {
@@ -32,14 +39,15 @@ impl ControlState {
         let nodes = superseded.nodes.iter().filter(|node| !self.nodes.list_missing_keys(node).is_empty());
         commands.extend(nodes.map(|node| Command::RecoverNodeKeys(Box::new(Node::clone(node)))));
         commands.extend(superseded.sites.iter().flat_map(|site| self.list_site_commands(site)));
-        commands
-            .extend(superseded.shards.iter().filter_map(|old| self.create_robots_command(superseded, old, late_node)));
-        let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
-        commands.extend(robots.filter_map(|robot| self.list_robot_commands(superseded, robot)).flatten());
-        for old in self.list_unrecovered_robots(superseded) {
-            commands.extend(self.create_site_merge_command(superseded, old));
-            commands.extend(self.create_merge_command(superseded, old));
-        }
+        let shards = superseded.shards.iter().filter(|_| recovers_shards);
+        commands.extend(shards.filter_map(|old| self.create_robots_command(superseded, old)));
+        let superseded_at = self.find_own_restoration(superseded).map(|restoration| restoration.time);
+        let superseded_at = superseded_at.filter(|time| *time < i64::MAX).unwrap_or(i64::MIN);
+        // Recorder robots and placeholders have no key.
+        commands.extend(superseded.robots.iter().filter(|old| !old.keys.is_empty()).filter_map(|old| {
+            let robot = Robot { site_history: self.convert_site_history(superseded, old)?, ..Robot::clone(old) };
+            self.create_robot_command(ImportedRobot { robot, superseded_at }, superseded.get_fixed_locations(old.id))
+        }));
         let convert_id =
             |id: Option<RobotId>| id.map_or(Some(None), |id| self.convert_robot_id(superseded, id).map(Some));
         for FindingRecord { finding, annotations, .. } in superseded.findings.iter().map(Arc::as_ref) {
@@ -62,8 +70,18 @@ impl ControlState {
             let changes = self.retention.rules.list_extensions(&superseded.retention.rules).into_iter();
             commands.extend(changes.map(|change| Command::Retention(RetentionCommand::ChangeRules(change))));
         }
+        commands.extend(superseded.access.tokens.values().filter_map(|token| self.create_token_command(token)));
         commands.extend(superseded.holds.iter().filter_map(|hold| self.create_hold_command(superseded, hold)));
         commands
+    }
+
+    /// Returns the command that revokes or spends the token `old`, if this state still accepts it.
+    fn create_token_command(&self, old: &AccessToken) -> Option<Command> {
+        let (digest, known) = (old.digest, self.access.tokens.get(&old.digest).filter(|it| it.revoked_at.is_none())?);
+        Some(Command::Access(match old.revoked_at {
+            Some(time) => AccessCommand::RevokeToken { digest, time },
+            None => AccessCommand::UseToken { digest, public_key: old.used_by.filter(|_| known.used_by.is_none())? },
+        }))
     }
 
     /// Returns the command that adds `old`, under a derived name if another hold has taken its own.
@@ -96,17 +114,27 @@ impl ControlState {
         missing_sets.into_iter().map(|(shard, replicas)| Command::RecoverReplicas { shard, replicas }).collect()
     }
 
-    /// Returns the robots of `superseded` that this state does not have under their ids.
-    pub fn list_unrecovered_robots<'a>(&self, superseded: &'a Self) -> Vec<&'a Arc<Robot>> {
-        let robots = superseded.robots.iter().filter(|robot| !robot.is_recorder);
-        robots.filter(|robot| self.get_robot_name(robot.id) != Some(&robot.name)).collect()
+    /// Returns the id that robot `id` of `superseded` has in this state.
+    fn convert_robot_id(&self, superseded: &Self, id: RobotId) -> Option<RobotId> {
+        match superseded.robots.get(id)? {
+            old if old.keys.is_empty() => (self.get_robot_name(id) == Some(&old.name)).then_some(id),
+            old => Some(self.find_imported_robot(old)?.id),
+        }
+    }
+
+    /// Returns the first restoration that `superseded` lacks.
+    fn find_own_restoration(&self, superseded: &Self) -> Option<&Restoration> {
+        self.restorations.iter().find(|own| superseded.restorations.iter().all(|other| other.id != own.id))
     }
 
     /// Whether `superseded` has changes from after the version at which this state's history left its own.
     fn precedes(&self, superseded: &Self) -> bool {
-        let is_shared = |id| superseded.restorations.iter().any(|restoration| restoration.id == id);
-        let first_own_restoration = self.restorations.iter().find(|restoration| !is_shared(restoration.id));
-        first_own_restoration.map_or(self.version, |restoration| restoration.backup_version) < superseded.version
+        match superseded.lineage.has_eras() {
+            true => !self.descends_from(&superseded.get_head()),
+            false => {
+                self.find_own_restoration(superseded).map_or(self.version, |it| it.backup_version) < superseded.version
+            }
+        }
     }
 
     /// Returns the replica sets of `old`, oldest first. Other nodes stand in for those that are no members here.
@@ -120,22 +148,15 @@ impl ControlState {
     }
 
     /// Returns the command that registers `old` and those of its robots which this state lacks, once it has their sites.
-    fn create_robots_command(&self, superseded: &Self, old: &Shard, late_node: Option<NodeId>) -> Option<Command> {
+    fn create_robots_command(&self, superseded: &Self, old: &Shard) -> Option<Command> {
         let robots =
-            superseded.robots.iter_shard(old.id).filter(|it| !it.is_recorder && !self.has_conflicting_robot(it));
+            superseded.robots.iter_shard(old.id).filter(|it| !it.keys.is_empty() && !self.has_conflicting_robot(it));
         let robots = Vec::from_iter(robots.filter_map(|robot| {
             Some(Robot { site_history: self.convert_site_history(superseded, robot)?, ..Robot::clone(robot) })
         }));
         let mut commands = Vec::from_iter(self.create_shard_command(superseded, old));
         if !robots.is_empty() {
-            let mut replica_sets = self.convert_replica_sets(old)?;
-            if let Some(replicas) = late_node.filter(|it| old.list_nodes().contains(it)).map(|it| [it; REPLICA_COUNT]) {
-                match self.shards.get(old.id) {
-                    Some(_) => commands.push(Command::RecoverReplicas { shard: old.id, replicas }),
-                    None => replica_sets.insert(0, replicas),
-                }
-            }
-            commands.push(Command::RecoverRobots { robots, replica_sets });
+            commands.push(Command::RecoverRobots { robots, replica_sets: self.convert_replica_sets(old)? });
         }
         (!commands.is_empty()).then_some(Command::Atomic(commands))
     }
@@ -170,7 +191,7 @@ impl ControlState {
         (labels != node.labels).then_some(Command::UpdateNode(NodeUpdate { labels: Some(labels), ..update }))
     }
 
-    pub(crate) fn convert_site_history(&self, superseded: &Self, old: &Robot) -> Option<Vec<SiteInterval>> {
+    fn convert_site_history(&self, superseded: &Self, old: &Robot) -> Option<Vec<SiteInterval>> {
         let convert = |interval: &SiteInterval| {
             Some(SiteInterval { site: self.find_same_site(superseded, interval.site)?, ..*interval })
         };
@@ -181,7 +202,7 @@ impl ControlState {
         Some(self.sites.get_by_name(&superseded.sites.get(id)?.name)?.id)
     }
 
-    pub(crate) fn get_robot_name(&self, id: RobotId) -> Option<&str> {
+    fn get_robot_name(&self, id: RobotId) -> Option<&str> {
         Some(&self.robots.get(id)?.name)
     }
 
@@ -203,44 +224,4 @@ impl ControlState {
         let maps = old.maps.iter().filter(|map| !site.maps.contains(map)).cloned();
         maps.map(|map| Command::UpdateSite(SiteUpdate { map: Some(map), ..SiteUpdate::new(site.id) })).collect()
     }
-
-    /// Returns `None` while this state lacks `old` or one of its sites, or if its id is another robot's.
-    fn list_robot_commands(&self, superseded: &Self, old: &Robot) -> Option<Vec<Command>> {
-        let (known, site_history) = (self.robots.get(old.id)?, self.convert_site_history(superseded, old)?);
-        let robot = (known.name == old.name).then_some(old.id)?;
-        let mut commands = Vec::from_iter(old.keys.iter().filter_map(|key| create_key_command(known, key)));
-        let chains = old.chains.iter().filter(|chain| self.robots.get_by_chain(&chain.id).is_none());
-        commands.extend(chains.map(|chain| Command::RegisterChain {
-            robot,
-            chain: chain.id,
-            time: chain.registered_at,
-        }));
-        let moves = site_history.strip_prefix(&known.site_history[..]).unwrap_or_default();
-        commands.extend(moves.iter().map(|&SiteInterval { site, since }| Command::MoveRobot {
-            robot,
-            site,
-            time: since,
-        }));
-        let locations = superseded.get_fixed_locations(robot).strip_prefix(self.get_fixed_locations(robot));
-        commands.extend(
-            locations.into_iter().flatten().cloned().map(|location| Command::SetFixedLocation { robot, location }),
-        );
-        let retirement = old.retired_at.filter(|_| known.retired_at.is_none());
-        commands.extend(retirement.map(|time| Command::RetireRobot { robot, time }));
-        Some(commands)
-    }
-}
-
-/// Returns the command that gives `known` the `key` and its revocation, unless it has both.
-pub(crate) fn create_key_command(known: &Robot, key: &RobotKey) -> Option<Command> {
-    let robot = known.id;
-    let revoke = |Revocation { time, reason }| Command::RevokeRobotKey { robot, key: Some(key.id), time, reason };
-    if let Some(known_key) = known.get_key(key.id) {
-        return key.revocation.clone().filter(|_| known_key.revocation.is_none()).map(revoke);
-    }
-    // A revocation since the restore could not name this key.
-    let mut revocations = known.keys.iter().filter_map(|other| other.revocation.clone());
-    let revocation = key.revocation.clone().or_else(|| revocations.find(|revocation| revocation.time > key.added_at));
-    let addition = Command::AddRobotKey { robot, public_key: key.public_key, time: key.added_at };
-    Some(Command::Atomic([addition].into_iter().chain(revocation.map(revoke)).collect()))
 }

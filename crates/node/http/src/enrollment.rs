@@ -65,6 +65,7 @@ pub(crate) fn check_placement<'a>(
 ) -> Result<Option<&'a cbb_control_state::Robot>, HttpError> {
     find_site(state, site)?;
     let Some(robot) = state.robots.get_by_name(name) else {
+        check_not_namesake(name)?;
         return Ok(None);
     };
     let cause = if !replace {
@@ -77,6 +78,16 @@ pub(crate) fn check_placement<'a>(
         return Ok(Some(robot));
     };
     Err(HttpError::new(ErrorCode::Conflict, format!("robot {name:?} {cause}")))
+}
+
+/// A robot with the name of a namesake could take over the chains of the robot whose name it extends.
+fn check_not_namesake(name: &str) -> Result<(), HttpError> {
+    match cbb_format::get_genesis_name(name) == name {
+        true => Ok(()),
+        false => Err(HttpError::invalid_input(format!(
+            "robot name {name:?} ends like that of an imported namesake, with `~` and 12 hexadecimal digits"
+        ))),
+    }
 }
 
 fn check_not_revoked(state: &ControlState, public_key: PublicKey) -> Result<(), HttpError> {

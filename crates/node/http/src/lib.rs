@@ -14,6 +14,7 @@ mod fleet;
 mod gaps;
 mod health;
 mod history;
+mod import;
 mod listener;
 mod log;
 pub mod lookup;
@@ -83,6 +84,7 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         backup::build_routes(),
         gaps::build_routes(),
         history::build_routes(),
+        import::build_routes(),
         nodes::build_routes(),
         parts::build_routes(),
         placement::build_routes(),

@@ -121,7 +121,8 @@ pub(crate) async fn resolve_selection(
         control_state = state.get_recent_state().await;
     }
     let site = find_site(&control_state, &request.site)?;
-    convert_selection(request, &site.time_zone).map_err(HttpError::invalid_input)
+    let selection = convert_selection(request, &site.time_zone).map_err(HttpError::invalid_input)?;
+    Ok(Selection { robots: control_state.robots.expand_names(&selection.robots, &[site.id]), ..selection })
 }
 
 /// Fails with 503 unless `request` still means `window`. A query brings this node's registry up to date, and so can

@@ -58,11 +58,16 @@ async fn list_selections(
         return Ok(vec![resolve_selection(state, principal, Permission::Investigate, request).await?]);
     }
     principal.authorize_any_site(Permission::Investigate)?;
-    state.get_recent_state().await;
+    let (registry, time_zones) = (state.get_recent_state().await, list_time_zones(state, principal, request));
+    let sites = Vec::from_iter(time_zones.keys().filter_map(|site| Some(registry.sites.get_by_name(site)?.id)));
     let mut selections = Vec::new();
-    for (site, time_zone) in list_time_zones(state, principal, request) {
-        selections
-            .push(Selection { site, ..convert_selection(request, &time_zone).map_err(HttpError::invalid_input)? });
+    for (site, time_zone) in time_zones {
+        let selection = convert_selection(request, &time_zone).map_err(HttpError::invalid_input)?;
+        selections.push(Selection {
+            site,
+            robots: registry.robots.expand_names(&selection.robots, &sites),
+            ..selection
+        });
     }
     Ok(selections)
 }

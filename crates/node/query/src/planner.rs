@@ -138,7 +138,12 @@ impl Planner {
                 } else if !streams.iter().all(|(_, views)| has_entries(views)) {
                     needs.push((robot, Need::Window { accepts_seals: false }));
                 } else {
-                    plans.push(RobotPlan::from_views(robot, is_quorum, &streams, &replica_sets));
+                    let mut plan = RobotPlan::from_views(robot, is_quorum, &streams, &replica_sets);
+                    // An import adds nothing to an unbroken run of a robot's only chain, except a fork.
+                    if matches!(need, Need::Window { .. }) && self.shards.state.imports.has_robot(&plan.robot) {
+                        plan.is_available &= plan.spans_window && plan.robot.chains.len() == 1;
+                    }
+                    plans.push(plan);
                 }
             }
             is_divided = false;
@@ -192,6 +197,7 @@ impl Planner {
                 views.into_iter().zip([lookup]).for_each(|(views, lookup)| views.add_spare_view(spare_node, lookup));
             }
         }
+        streams.retain(|stream, _| !self.shards.state.robots.is_misfiled(stream));
         let is_complete_since_window = complete_since.is_some_and(|time| time <= scope.window.from);
         streams.values_mut().for_each(|views| views.is_complete_since_window = is_complete_since_window);
         self.compare_branches(&mut streams).await;

@@ -1,6 +1,6 @@
 //! Decides from the replicas' ranges where to read each entry, and whether it is saved.
 
-use cbb_control_state::{QUORUM_SIZE, ReplicaSet, is_single_node_set};
+use cbb_control_state::{QUORUM_SIZE, ReplicaSet};
 use cbb_format::{ChainRange, Hash, NodeId, SequenceSet};
 
 /// What one replica holds of one stream.
@@ -94,7 +94,7 @@ pub(crate) fn split_by_holders(
     let create_portion = |(sequences, holders): (SequenceSet, Vec<NodeId>)| Portion {
         is_saved: replica_sets
             .iter()
-            .any(|set| !is_single_node_set(set) && has_quorum(set, |node| holders.contains(&node))),
+            .any(|set| holders.iter().filter(|node| set.contains(node)).count() >= QUORUM_SIZE),
         sequences,
         holders,
     };

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::{ControlState, QUORUM_SIZE, Shard, is_single_node_set};
+use cbb_control_state::{ControlState, QUORUM_SIZE, Shard};
 use cbb_format::{NodeId, RobotId, StoredRecord};
 use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::{InsertOutcome, Priority, StoreError};
@@ -107,7 +107,7 @@ impl Context {
     /// Whether a quorum of each previous replica set is known to be fenced. Until then, a reader
     /// that knows only an old epoch could miss a write of the new one.
     pub fn is_shard_fenced(&self, shard: &Shard) -> bool {
-        shard.previous.iter().filter(|replicas| !is_single_node_set(replicas)).all(|replicas| {
+        shard.previous.iter().all(|replicas| {
             let peer_versions = self.fencing.peer_versions.lock();
             let is_fenced = |node: &&NodeId| {
                 **node == self.node_id

@@ -15,10 +15,10 @@ mod scheduler;
 mod stats;
 mod time;
 
-pub use ingest::{ConnectedRobot, SubmitError};
+pub use ingest::{ConnectedRobot, SubmitError, Trust};
 pub use options::ReplicaOptions;
 pub use quorum::WriteError;
-pub use repair::MissingCopies;
+pub use repair::{ForeignStream, MissingCopies, ReplicaRanges, find_common_sequences};
 pub use replica::{Replica, ReplicaStatus};
 pub use stats::{ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS, LaneStats, Stats};
 pub use time::NodeClock;

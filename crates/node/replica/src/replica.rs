@@ -153,6 +153,22 @@ impl Replica {
         self.0.submit_segment(robot, segment, submitted_by).await
     }
 
+    /// Verifies and saves records of another disk, which are in the order of their chain. Returns the refused ranges,
+    /// each with its cause. `submitted_by` names the supplier in any finding.
+    pub async fn import_records(
+        &self,
+        records: Vec<StoredRecord>,
+        trust: crate::Trust,
+        submitted_by: &str,
+    ) -> Result<Vec<(cbb_format::SequenceRange, String)>, SubmitError> {
+        self.0.import_records(records, trust, submitted_by).await
+    }
+
+    /// Returns what each reachable replica holds of `stream`.
+    pub async fn compare_stream(&self, stream: crate::ForeignStream) -> Vec<crate::ReplicaRanges> {
+        self.0.compare_stream(stream).await
+    }
+
     /// Asks `robots` to upload `window` before their other backlog, also if they connect later.
     pub fn prioritize(&self, robots: &[RobotId], window: TimeInterval) {
         self.0.prioritize(robots, window);

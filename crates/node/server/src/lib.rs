@@ -11,6 +11,7 @@ pub mod finding_scope;
 pub mod findings;
 pub mod history;
 pub mod identity;
+pub mod import;
 pub mod metrics;
 mod node;
 pub mod operations;

@@ -68,6 +68,15 @@ impl Store {
         Ok(Self { reader, _owner })
     }
 
+    /// Opens a store that is only read. It changes no file, and keeps its repairs in memory.
+    pub async fn open_read_only(platform: &Platform, config: StoreConfig) -> Result<Self, StoreError> {
+        let cold = Arc::new(ColdReader::new(platform.clone(), config.cold_cache_bytes));
+        let disk = Arc::new(Disk::new(platform.with_overlay(), StoreConfig { use_direct_io: false, ..config }));
+        let (tables, _owner) = (Arc::new(Tables::new(disk.clone())), Arc::new(Owner(disk.clone())));
+        recover(&tables).await?;
+        Ok(Self { reader: Reader { disk, tables, cold }, _owner })
+    }
+
     /// Flushes, so that the next start replays nothing, and stops all writing.
     pub async fn close(&self) {
         if let Err(error) = self.flush().await {

@@ -186,3 +186,17 @@ pub struct ShardInfo {
     /// The expected events per second of its robots.
     pub load: u64,
 }
+
+/// `POST` one step of `cbb node import`, with [`PendingImportName`] as the query. The bodies are in the node protocol.
+pub const IMPORT_PATH: &str = "/v1/nodes/import";
+/// `POST` [`PendingImportName`].
+pub const ABANDON_IMPORT_PATH: &str = "/v1/nodes/abandon-import";
+
+/// Names an import.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PendingImportName {
+    /// The name that `cbb status` shows while the import is pending.
+    pub name: String,
+}

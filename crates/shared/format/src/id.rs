@@ -5,6 +5,19 @@ use serde::{Deserialize, Serialize};
 /// A type, zone, source or robot name. Up to 24 bytes are stored without allocation.
 pub type Name = compact_str::CompactString;
 
+/// The number of hexadecimal digits after the `~` in the name of a namesake.
+pub const NAMESAKE_SUFFIX_DIGITS: usize = 12;
+
+/// Returns the name in the genesis entries of the robot that is registered as `name`. An import registers a robot whose
+/// name is taken as a namesake: `cart~0123456789ab` has the genesis name `cart`.
+pub fn get_genesis_name(name: &str) -> &str {
+    let is_digit = |byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+    let parts = name.rsplit_once('~');
+    parts
+        .filter(|(_, suffix)| suffix.len() == NAMESAKE_SUFFIX_DIGITS && suffix.bytes().all(is_digit))
+        .map_or(name, |it| it.0)
+}
+
 cbb_crypto::define_byte_array!(
     /// The hash of a chain's genesis entry.
     ChainId,

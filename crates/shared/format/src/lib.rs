@@ -27,7 +27,7 @@ pub use cbb_crypto::{Hash, KeyId, PublicKey, Signature, SigningKey};
 pub use entry::{Entry, EntryDelay, EntryFlags, Header, Payload, SALT_RUN_LENGTH, Salt, SaltSeed};
 pub use error::FormatError;
 pub use finding::{Finding, FindingId, FindingKind};
-pub use id::{ChainId, FleetId, Name, NodeId, RobotId, ShardId, SiteId};
+pub use id::{ChainId, FleetId, NAMESAKE_SUFFIX_DIGITS, Name, NodeId, RobotId, ShardId, SiteId, get_genesis_name};
 pub use original_times::OriginalTimes;
 pub use pose::Pose;
 pub use range::{ChainRange, SequenceRange, SequenceSet, StreamClass, StreamKey};

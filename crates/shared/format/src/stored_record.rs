@@ -8,7 +8,7 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::codec::{Reader, compute_checksum, verify_checksum};
-use crate::{DecodedSegment, FormatError, RobotId, Segment, Summary, SummaryFlags};
+use crate::{DecodedSegment, FormatError, Segment, Summary, SummaryFlags};
 
 const FIXED_LENGTH: usize = 32;
 const DIGEST_LENGTH: usize = 4;
@@ -220,10 +220,10 @@ impl StoredRecord {
         Self::parse(&finish_metadata(&summary, bytes)).expect("the metadata was just encoded")
     }
 
-    /// Returns the same record in the stream of `robot`.
-    pub fn replace_robot(mut self, robot: RobotId) -> Self {
+    /// Returns the same segment and digests with `summary`.
+    pub fn replace_summary(mut self, summary: Summary) -> Self {
         let metadata = &mut self.metadata;
-        metadata.summary.stream.robot = robot;
+        metadata.summary = summary;
         let summary_offset = FIXED_LENGTH
             + metadata.digest_count as usize * DIGEST_LENGTH
             + metadata.citation_count as usize * CITATION_DIGEST_LENGTH;

@@ -12,6 +12,7 @@ mod file_system;
 mod idle_connections;
 mod memory_file_system;
 mod network;
+mod overlay_file_system;
 mod scheduler;
 mod system_file_system;
 mod task_group;
@@ -32,6 +33,7 @@ pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode, is_media_
 pub use idle_connections::{ConnectionLimit, ConnectionTable, CountedConnection};
 pub use memory_file_system::{DiskFaults, MemoryFileSystem};
 pub use network::{BoxedStream, Listener, Network, Stream, TcpNetwork};
+pub use overlay_file_system::OverlayFileSystem;
 pub use scheduler::{Congestion, Scheduler};
 pub use system_file_system::SystemFileSystem;
 pub use task_group::TaskGroup;
@@ -74,6 +76,11 @@ impl Platform {
     /// Makes all random values a function of `seed`. They are then not secret.
     pub fn with_seed(self, seed: u64) -> Self {
         Self { seeded_random: Some(Arc::new(Mutex::new(StdRng::seed_from_u64(seed)))), ..self }
+    }
+
+    /// Returns this platform with an [`OverlayFileSystem`], so that it changes no file.
+    pub fn with_overlay(&self) -> Self {
+        Self { file_system: Arc::new(OverlayFileSystem::new(self.file_system.clone())), ..self.clone() }
     }
 
     /// Returns a random value, such as a `u64`, an `f64` in `[0, 1)` or a `[u8; 32]`.

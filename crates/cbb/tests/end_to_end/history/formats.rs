@@ -186,6 +186,32 @@ async fn opens_every_committed_format_version() {
 }
 
 #[tokio::test]
+async fn imports_a_data_directory_of_every_committed_format_version() {
+    let _lock = lock_addresses();
+    let paths = std::fs::read_dir(FIXTURES_DIRECTORY).unwrap().map(|entry| entry.unwrap().path());
+    for directory in paths.filter(|path| path.is_dir()) {
+        let workspace = Workspace::new();
+        copy_files(&directory, &workspace.get_path(""));
+        let expected: Value = serde_json::from_slice(&std::fs::read(directory.join("expected.json")).unwrap()).unwrap();
+        for (id, option) in [(1, "--control-state"), (2, ""), (3, "")] {
+            let node_directory = workspace.get_path(format!("cluster/node-{id}"));
+            std::fs::rename(node_directory.join("data"), workspace.get_path(format!("disk-{id}"))).unwrap();
+            let restore = format!("restore backup --config cluster/node-{id}/node.toml --node node-{id} {option}");
+            workspace.run(&restore).await.assert_success();
+        }
+        set_clocks_after(&workspace, &expected);
+        let cluster = TestCluster::start_in(workspace, 3, "").await;
+        let list_events =
+            async || list_recorded_fields(&run_query(&cluster, expected["selection"].as_str().unwrap()).await);
+        assert_ne!(list_events().await, expected["events"]);
+        for id in [1, 2] {
+            cluster.run(&format!("node import disk-{id}")).await.assert_success();
+        }
+        assert_eq!(list_events().await, expected["events"], "{}", directory.display());
+    }
+}
+
+#[tokio::test]
 async fn archive_without_a_marker_is_adopted_only_where_its_objects_are() {
     let (_lock, workspace) = (lock_addresses(), Workspace::new());
     let directory = Path::new(FIXTURES_DIRECTORY).join("version-1");

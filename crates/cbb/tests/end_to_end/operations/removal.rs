@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use serde_json::json;
+
 use super::list_shards;
 use super::workload::query_site;
 use crate::harness::{TestCluster, list_field, wait_until};
-use crate::robot_session::{enroll_robot, run_agent};
+use crate::investigation::list_reasons;
+use crate::robot_session::{enroll_robot, list_finding_kinds, run_agent};
 
 /// Pauses and removes two replicas of a robot's shard. Returns their indexes too.
 async fn remove_two_replicas(has_archive: bool) -> (TestCluster, BTreeSet<usize>) {
@@ -85,14 +88,109 @@ async fn removed_nodes_that_reach_only_the_archive_acknowledge_nothing() {
     assert_removed_nodes_acknowledge_nothing(true).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "the removed nodes acknowledged an event")]
-async fn known_issue_removed_nodes_that_are_cut_off_acknowledge_events() {
+/// Lets two removed replicas acknowledge an event while they reach no member. Then kills them, and starts the members.
+async fn acknowledge_on_removed_nodes() -> (TestCluster, BTreeSet<usize>) {
     let (cluster, removed) = remove_two_replicas(false).await;
-    for index in (0..5).filter(|index| !removed.contains(index)) {
+    let members = (0..5).filter(|index| !removed.contains(index));
+    for index in members.clone() {
         cluster.nodes.stop_node(index).await.unwrap();
     }
     removed.iter().for_each(|index| cluster.nodes.resume_node(*index).unwrap());
-    let output = run_agent(&cluster, "cart", "--drain-timeout 150", r#"{"type": "brake"}"#).await;
-    assert_ne!(output.status, 0, "the removed nodes acknowledged an event");
+    run_agent(&cluster, "cart", "--drain-timeout 150", r#"{"type": "brake"}"#).await.assert_success();
+    for index in &removed {
+        cluster.nodes.kill_node(*index).await.unwrap();
+    }
+    futures::future::try_join_all(members.clone().map(|index| cluster.nodes.start_node(index))).await.unwrap();
+    for index in members {
+        cluster.nodes.wait_until_node_ready(index).await.unwrap();
+    }
+    let answer = query_site(&cluster).await;
+    assert_eq!((&answer["events"], list_reasons(&answer)), (&json!([]), vec!["cart replicas_unavailable".to_owned()]));
+    assert!(find_pending_import(&cluster).await.is_some());
+    (cluster, removed)
+}
+
+/// Returns the name of the import that `cbb status --check` reports.
+async fn find_pending_import(cluster: &TestCluster) -> Option<String> {
+    let output = cluster.run("status --check").await;
+    let (_, rest) = output.stdout.split_once("cbb node abandon-import ")?;
+    assert_ne!(output.status, 0);
+    Some(rest.split_once('`')?.0.to_owned())
+}
+
+async fn assert_event_is_served(cluster: &TestCluster) {
+    let answer = query_site(cluster).await;
+    assert_eq!(list_field(&answer["events"], "type"), ["brake"]);
+    assert!(!list_reasons(&answer).contains(&"cart replicas_unavailable".to_owned()), "{answer}");
+}
+
+#[tokio::test]
+async fn removed_nodes_hand_off_what_they_acknowledged_and_redirect_their_robot() {
+    let (cluster, removed) = acknowledge_on_removed_nodes().await;
+    for index in &removed {
+        cluster.nodes.start_node(*index).await.unwrap();
+    }
+    wait_until("the hand-off has ended", async || find_pending_import(&cluster).await.is_none().then_some(())).await;
+    assert_event_is_served(&cluster).await;
+
+    // Like a robot of a warehouse, this one knows only removed nodes.
+    let path = cluster.get_path("cart/robot.toml");
+    let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+    let is_removed = |node: &toml::Value| {
+        removed
+            .iter()
+            .any(|index| node["address"] == cluster.nodes.get_node_config(*index).listen_address.to_string().into())
+    };
+    config["nodes"].as_array_mut().unwrap().retain(is_removed);
+    std::fs::write(path, config.to_string()).unwrap();
+    std::fs::remove_file(cluster.get_path("cart/placement.toml")).unwrap();
+    run_agent(&cluster, "cart", "--drain-timeout 150", r#"{"type": "stop"}"#).await.assert_success();
+    assert_eq!(list_field(&query_site(&cluster).await["events"], "type"), ["brake", "stop"]);
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn import_of_a_removed_node_serves_what_it_acknowledged() {
+    let (cluster, removed) = acknowledge_on_removed_nodes().await;
+    let directory = cluster.nodes.get_node_data_directory(*removed.first().unwrap());
+    let read_files = || {
+        let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter().map(Result::unwrap);
+        Vec::from_iter(entries.map(|entry| (std::fs::read(entry.path()).ok(), entry.into_path())))
+    };
+    let (expected_files, import) = (read_files(), format!("node import {}", directory.display()));
+    assert!(!cluster.run(&import).await.assert_success().stdout.starts_with("Saved 0 "));
+    assert_event_is_served(&cluster).await;
+    assert_eq!(find_pending_import(&cluster).await, None);
+
+    assert!(cluster.run(&import).await.assert_success().stdout.starts_with("Saved 0 "));
+    assert!(read_files() == expected_files, "the import changed its directory");
+    assert_eq!(cluster.run("audit").await.stdout.matches("node.import").count(), 2);
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn robot_ends_the_wait_for_lost_replicas_and_a_later_import_annotates_its_loss() {
+    let (cluster, removed) = acknowledge_on_removed_nodes().await;
+    run_agent(&cluster, "cart", "", "").await.assert_success();
+    wait_until("the robot is resolved", async || find_pending_import(&cluster).await.is_none().then_some(())).await;
+    assert_eq!(list_finding_kinds(&cluster).await, ["recorder_loss"]);
+
+    let directory = cluster.nodes.get_node_data_directory(*removed.last().unwrap());
+    cluster.run(&format!("node import {}", directory.display())).await.assert_success();
+    assert_event_is_served(&cluster).await;
+    assert!(cluster.run("findings --format json").await.stdout.contains("an import has returned"));
+}
+
+#[tokio::test]
+async fn abandoned_import_of_lost_replicas_becomes_a_finding() {
+    let (cluster, _) = remove_two_replicas(false).await;
+    let command = format!("node abandon-import {}", find_pending_import(&cluster).await.unwrap());
+    cluster.run(&command).await.assert_success();
+    assert_eq!(find_pending_import(&cluster).await, None);
+    let answer = query_site(&cluster).await;
+    assert_eq!(
+        (list_field(&answer["findings"], "kind"), list_field(&answer["findings"], "robot")),
+        (vec!["recorder_loss"], vec!["cart"])
+    );
+    cluster.run(&command).await.assert_error(2, "is pending");
 }

@@ -230,11 +230,22 @@ async fn node_whose_old_disk_lacks_a_later_member_saves_nothing_in_the_old_epoch
     record_scan(&cluster, "").await.assert_success();
 }
 
+/// The two nodes cannot tell that their epoch is superseded, so they record.
 #[tokio::test]
-#[should_panic(expected = "the old epoch acknowledged an event")]
-async fn known_issue_node_with_an_old_disk_and_identity_saves_in_the_old_epoch() {
+async fn event_that_a_superseded_epoch_acknowledged_is_served_by_the_current_replicas() {
     let cluster = start_outdated_nodes(true, false).await;
-    assert_ne!(record_scan(&cluster, "--drain-timeout 150").await.status, 0, "the old epoch acknowledged an event");
+    record_scan(&cluster, "--drain-timeout 150").await.assert_success();
+    for index in [1, 3] {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    cluster.nodes.wait_until_ready().await.unwrap();
+    wait_until("both events are served", async || {
+        let answer = super::workload::query_site(&cluster).await;
+        let is_served = crate::harness::list_field(&answer["events"], "type") == ["scan", "scan"];
+        assert!(is_served || answer["incomplete"] != json!([]), "{answer}");
+        is_served.then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]

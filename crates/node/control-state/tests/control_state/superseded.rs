@@ -75,14 +75,15 @@ fn keeps_what_later_rules_keep_and_ignores_earlier_rules() {
 }
 
 #[test]
-fn names_a_robot_whose_name_was_enrolled_again() {
+fn keeps_the_id_and_the_replicas_of_a_robot_beside_one_that_was_enrolled_again() {
     let mut old = create_state(3, 3);
     let site = populate_site(&mut old, 0);
     let mut state = restore_backup(&old);
     let [lost_id, recovered_id] = [(); 2].map(|()| enroll_robot(&mut old, site));
-    enroll_robot(&mut state, site);
+    let new_id = enroll_robot(&mut state, site);
     recover_changes(&mut state, &old);
-    assert_eq!(Vec::from_iter(state.list_unrecovered_robots(&old).iter().map(|robot| robot.id)), [lost_id]);
+    let find_id = |id| state.find_imported_robot(old.robots.get(id).unwrap()).unwrap().id;
+    assert_eq!([lost_id, recovered_id].map(find_id), [new_id, recovered_id]);
     assert_eq!(
         state.get_robot_shard(recovered_id).unwrap().replicas,
         old.get_robot_shard(recovered_id).unwrap().replicas
@@ -164,7 +165,7 @@ fn robot_that_was_enrolled_again_takes_over_its_old_chains_keys_and_findings() {
         let mut state = restored.clone();
         state.apply(create_enrollment(new_site, chain_byte, key_index, 20)).unwrap();
         recover_changes(&mut state, &old);
-        let successor = state.find_successor(&old, &old_robot).unwrap();
+        let successor = state.find_imported_robot(&old_robot).unwrap();
         assert_eq!(Vec::from_iter(successor.chains.iter().map(|chain| chain.id.0[0])), expected_chains);
         assert_eq!(successor.get_key(derive_key(1).get_id()).unwrap().revocation.is_some(), is_revoked);
         assert_eq!(successor.get_key(derive_key(key_index).get_id()).unwrap().revocation, None);
@@ -173,12 +174,6 @@ fn robot_that_was_enrolled_again_takes_over_its_old_chains_keys_and_findings() {
         assert_eq!(state.robots.iter_site(site).count(), 1);
         assert!(state.findings.contains(&Finding { robot: Some(successor.id), ..finding.clone() }));
     }
-    let mut state = restored.clone();
-    state.apply(create_enrollment(other_site, 1, 1, 20)).unwrap();
-    assert_eq!(state.find_successor(&old, &old_robot), None);
-    let mut state = restored;
-    state.apply(Command::EnrollRobot(Enrollment { public_key: derive_key(1), ..build_enrollment(site, 1) })).unwrap();
-    assert_eq!(state.find_successor(&old, &old_robot), None);
 }
 
 /// Returns a state that was restored at time 15, and a superseded one with a robot at a fixed location of the first site.
@@ -218,28 +213,102 @@ fn enrolment_in_another_site_becomes_a_move_that_ends_the_fixed_location_and_kee
         assert_eq!(Vec::from_iter(locations), [(11, "dock"), (20, "")][..count]);
         let holds = state.holds.iter().map(|it| (it.selection.site, it.selection.from, it.selection.to));
         assert_eq!(Vec::from_iter(holds), sites.map(|site| (site, 12, 18))[..count]);
-        assert!(state.create_placeholder_command(&old, old.robots.get_by_name("robot-0").unwrap()).is_none());
+        assert_eq!(state.robots.count_enrolled(), 1);
     }
 }
 
+fn list_sites(robot: &Robot) -> Vec<(SiteId, i64)> {
+    robot.site_history.iter().map(|interval| (interval.site, interval.since)).collect()
+}
+
 #[test]
-fn robot_without_a_successor_gets_a_placeholder_in_its_site() {
+fn robot_whose_name_or_key_is_taken_is_registered_beside_the_other_robot() {
     let (restored, old, [site, other_site]) = create_states_with_lost_robot();
     let old_robot = old.robots.get_by_name("robot-0").unwrap();
-    // A namesake with another key, a backdated enrolment, and the same key under another name.
-    for (new_site, name_index, key_index, time, retired_at) in
-        [(other_site, 0, 2, 20, None), (other_site, 0, 1, 12, Some(15)), (site, 1, 1, 20, Some(20))]
-    {
+    let namesake = format!("robot-0~{}", &derive_key(1).get_id().to_string()[..12]);
+    // The same name with another key, and the same key under another name, which is backdated in the last row.
+    for (new_site, name_index, key_index, time, name, retired_at) in [
+        (other_site, 0, 2, 20, &*namesake, None),
+        (site, 1, 1, 20, "robot-0", Some(20)),
+        (site, 1, 1, 5, "robot-0", Some(15)),
+    ] {
         let mut state = restored.clone();
         let robot = enroll_with_key(&mut state, new_site, name_index, key_index, time);
         let expected_robot = state.robots.get(robot).cloned();
         recover_changes(&mut state, &old);
-        assert_eq!(state.robots.get(robot), expected_robot.as_ref());
-        let command = state.create_placeholder_command(&old, old_robot).unwrap();
-        state.apply(Command::Atomic(vec![command.clone(), command])).unwrap();
-        assert_eq!(state.robots.count_enrolled(), 2);
-        let placeholder = state.robots.get_by_name(&old_robot.format_placeholder_name()).unwrap();
-        assert_eq!((&placeholder.site_history, placeholder.retired_at), (&old_robot.site_history, retired_at));
+        let decoded: ControlState = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
+        for state in [state, decoded] {
+            assert_eq!(state.robots.get_by_public_key(&derive_key(key_index)), expected_robot.as_ref());
+            let imported = state.find_imported_robot(old_robot).unwrap();
+            assert_eq!((&*imported.name, imported.get_genesis_name()), (name, "robot-0"));
+            assert_eq!((list_sites(imported), imported.retired_at), (vec![(site, 10)], retired_at));
+            assert_eq!(state.get_fixed_locations(imported.id), old.get_fixed_locations(old_robot.id));
+        }
+    }
+}
+
+#[test]
+fn backdated_enrolment_takes_no_event_from_the_site_of_the_lost_history() {
+    let (restored, old, [site, other_site]) = create_states_with_lost_robot();
+    let sites = [(other_site, 5), (site, 10), (other_site, 15)];
+    for (time, expected_sites) in [(12, &sites[1..]), (5, &sites)] {
+        let mut state = restored.clone();
+        let robot = enroll_with_key(&mut state, other_site, 0, 1, time);
+        recover_changes(&mut state, &old);
+        assert_eq!(list_sites(state.robots.get(robot).unwrap()), expected_sites);
+    }
+}
+
+#[test]
+fn two_histories_that_gave_one_id_to_two_robots_keep_both_with_their_moves_and_revocations() {
+    let mut state = create_state(3, 3);
+    let sites = [(); 3].map(|()| populate_site(&mut state, 0));
+    let robot = enroll_with_key(&mut state, sites[0], 0, 1, 10);
+    let mut other = state.clone();
+    assert_eq!(enroll_with_key(&mut other, sites[0], 1, 2, 20), enroll_with_key(&mut state, sites[0], 2, 3, 30));
+    other.apply(Command::MoveRobot { robot, site: sites[1], time: 21 }).unwrap();
+    other.apply(Command::RevokeRobotKey { robot, key: None, time: 22, reason: "stolen".into() }).unwrap();
+    state.apply(Command::MoveRobot { robot, site: sites[2], time: 31 }).unwrap();
+    recover_changes(&mut state, &other);
+
+    for (name, key_index) in [("robot-1", 2), ("robot-2", 3)] {
+        assert_eq!(state.robots.get_by_public_key(&derive_key(key_index)).unwrap().name, name);
+    }
+    let robot = state.robots.get(robot).unwrap();
+    assert_eq!(list_sites(robot), [(sites[0], 10), (sites[1], 21), (sites[2], 31)]);
+    assert_eq!(robot.keys[0].revocation.as_ref().unwrap().time, 22);
+}
+
+#[test]
+fn import_withdraws_the_placeholder_of_an_earlier_release() {
+    let (mut state, old, [site, other_site]) = create_states_with_lost_robot();
+    let old_robot = old.robots.get_by_name("robot-0").unwrap();
+    enroll_with_key(&mut state, other_site, 0, 2, 20);
+    let (name, site_history) = (format!("cbb.unrecovered-{}.robot-0", old_robot.id), old_robot.site_history.clone());
+    state.apply(Command::AddPlaceholderRobot { name, site_history, retired_at: None }).unwrap();
+    recover_changes(&mut state, &old);
+    let robots = state.robots.iter_site(site).filter(|robot| robot.was_in_site(site, 1, i64::MAX));
+    assert_eq!(Vec::from_iter(robots), [state.find_imported_robot(old_robot).unwrap()]);
+}
+
+#[test]
+fn lost_replicas_are_awaited_until_no_write_quorum_is_missing() {
+    let mut state = create_state(3, 3);
+    populate_site(&mut state, 2);
+    let mut apply_change = |command| {
+        state.apply(command).unwrap();
+        Vec::from_iter(state.imports.iter().map(|(_, import)| (import.lost_nodes.len(), import.robots.len())))
+    };
+    for (node, expected) in [(1, &[][..]), (2, &[(2, 2)]), (3, &[(3, 2)])] {
+        let (node, time) = (NodeId(node), 10);
+        apply_change(Command::SetNodeStatus { node, status: NodeStatus::Lost, time, actor: "alice".into() });
+        assert_eq!(apply_change(Command::Import(ImportCommand::AwaitLostReplicas { node, time })), expected);
+    }
+    assert_eq!(apply_change(Command::Import(ImportCommand::ResolveRobot { robot: "robot-0".into() })), [(3, 1)]);
+    // The first disk is newer than the loss.
+    for (node, since, expected) in [(1, 11, &[(3, 1)][..]), (1, 9, &[(2, 1)]), (1, 9, &[(2, 1)]), (2, 9, &[])] {
+        let owner = DiskOwner { node: NodeId(node), since };
+        assert_eq!(apply_change(Command::Import(ImportCommand::ResolveDisk(owner))), expected);
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::{MAX_FINDINGS_PER_ROBOT_AND_KIND, QUORUM_SIZE};
+use cbb_control_state::{Command, ImportCommand, MAX_FINDINGS_PER_ROBOT_AND_KIND, QUORUM_SIZE};
 use cbb_format::{ChainId, Finding, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
 use cbb_protocol::robot::Holdings;
 use parking_lot::Mutex;
@@ -35,9 +35,18 @@ pub(super) fn start(context: &Arc<Context>) {
 impl Context {
     /// Reports the entries that neither the robot nor any replica holds, once enough replicas have answered.
     pub(super) fn check_declaration(self: &Arc<Self>, declaration: Declaration) {
-        if !self.find_unexplained_sequences(declaration.robot, &declaration.holdings).is_empty() {
+        if !self.find_unexplained_sequences(declaration.robot, &declaration.holdings).is_empty()
+            || self.create_resolution(declaration.robot).is_some()
+        {
             self.queue_declaration(declaration);
         }
+    }
+
+    /// Returns the command after which `robot` awaits no lost replica, if it awaits one.
+    fn create_resolution(&self, robot: RobotId) -> Option<Command> {
+        let state = self.control.get_state();
+        let robot = state.robots.get(robot).filter(|robot| state.imports.has_lost_replicas(robot))?;
+        Some(Command::Import(ImportCommand::ResolveRobot { robot: robot.name.clone() }))
     }
 
     fn queue_declaration(self: &Arc<Self>, declaration: Declaration) {
@@ -65,6 +74,9 @@ impl Context {
             }
             tokio::time::sleep(SETTLE_DELAY).await;
             has_failed = !self.report_holes(&declaration).await;
+            if let Some(command) = self.create_resolution(declaration.robot).filter(|_| !has_failed) {
+                has_failed = self.control.propose(command).await.is_err();
+            }
             if has_failed {
                 tokio::time::sleep(retry_interval).await;
                 retry_interval = retry_interval.mul_f64(1.1).min(MAX_RETRY_INTERVAL);

@@ -2,9 +2,11 @@
 
 mod declarations;
 mod holes;
+mod imported_records;
 mod pipeline;
 mod positions;
 mod proposals;
+mod redirection;
 mod registration;
 mod revoked_copies;
 mod session;
@@ -15,6 +17,7 @@ mod verification;
 
 use std::sync::Arc;
 
+pub use self::imported_records::Trust;
 pub use self::pipeline::SubmitError;
 pub use self::session_table::ConnectedRobot;
 pub(crate) use self::stored_proofs::list_rotating_robots;
@@ -51,6 +54,7 @@ pub(crate) fn start(context: &Arc<Context>, queues: pipeline::Queues) {
     holes::start(context);
     unserved_backlog::start(context);
     session_table::start(context);
+    redirection::start(context);
     let handler_context = context.clone();
     context.mesh.set_robot_handler(move |connection| {
         handler_context.tasks.spawn(session::serve_robot(handler_context.clone(), connection));

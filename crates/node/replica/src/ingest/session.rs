@@ -49,6 +49,9 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
         Ok(identity) => identity,
         Err(error) => return close_connection(writer, &error, &remote_address).await,
     };
+    if context.is_removed_replica(robot.id) {
+        return context.redirect_robot(public_key, reader, writer).await;
+    }
     let kind = if lane == Lane::Live { EventLoopKind::Live } else { EventLoopKind::BacklogUploads };
     let session = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
     let connection = Connection::new(context.clone(), session, robot.get_site());
@@ -82,16 +85,6 @@ fn create_error(kind: io::ErrorKind, message: String) -> io::Error {
     io::Error::new(kind, message)
 }
 
-/// Fails on a removed node whose outdated placement would keep `robot` connected to it. A drained one redirects the robot.
-fn check_not_removed_replica(context: &Context, robot: RobotId) -> io::Result<()> {
-    if context.mesh.is_removed()
-        && context.control.get_state().get_robot_shard(robot).is_some_and(|it| it.replicas.contains(&context.node_id))
-    {
-        return Err(io::Error::other("this node has been removed from the cluster"));
-    }
-    Ok(())
-}
-
 async fn authenticate(
     context: &Arc<Context>,
     reader: &mut Reader,
@@ -118,7 +111,6 @@ async fn authenticate(
         read_unknown_position(&context.control, reader, &public_key).await;
         return Err(create_error(io::ErrorKind::PermissionDenied, detail));
     };
-    check_not_removed_replica(context, robot.id)?;
     let mut read_message = async || tokio::time::timeout(HELLO_TIMEOUT, reader.read_frame()).await??.decode();
     let (position, hello) = match read_message().await? {
         RobotMessage::Position(bytes) => {
@@ -339,7 +331,9 @@ impl Connection {
                 None => read_large_frame(reader, &self.has_received).await?,
             };
             self.has_received.store(true, Ordering::Relaxed);
-            check_not_removed_replica(context, session.robot)?;
+            if context.is_removed_replica(session.robot) {
+                return Err(io::Error::other("this node has been removed from the cluster"));
+            }
             match frame.decode()? {
                 RobotMessage::Segment { is_expedited } => {
                     let bytes = frame.attachment;

@@ -74,23 +74,27 @@ impl Session {
         self.has_outbound.notify_one();
     }
 
-    /// Tells the robot its replicas if they have changed. Robots start at different replicas, which
-    /// spreads the work of coordinating.
+    /// Tells the robot its replicas if they have changed.
     pub fn update_placement(&self, state: &ControlState) {
-        let Some(shard) = state.get_robot_shard(self.robot) else {
-            return;
-        };
-        let mut nodes = shard.replicas;
-        nodes.sort_unstable();
-        // Consecutive ids alternate between shards, so the id itself would not be uniform within one.
-        let rotation = (u64::from(self.robot.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % nodes.len();
-        nodes.rotate_left(rotation);
-        let replicas = nodes.iter().filter_map(|id| state.nodes.get(*id)).map(|node| cbb_consensus::get_contact(node));
-        let message = NodeMessage::Placement { epoch: shard.epoch, replicas: replicas.collect() };
-        if self.placement.lock().replace(message.clone()).as_ref() != Some(&message) {
+        if let Some(message) = create_placement(state, self.robot)
+            && self.placement.lock().replace(message.clone()).as_ref() != Some(&message)
+        {
             self.send(message, 0);
         }
     }
+}
+
+/// Returns the message that names the replicas of `robot`. Robots start at different replicas, which spreads the work
+/// of coordinating.
+pub(super) fn create_placement(state: &ControlState, robot: RobotId) -> Option<NodeMessage> {
+    let shard = state.get_robot_shard(robot)?;
+    let mut nodes = shard.replicas;
+    nodes.sort_unstable();
+    // Consecutive ids alternate between shards, so the id itself would not be uniform within one.
+    let rotation = (u64::from(robot.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % nodes.len();
+    nodes.rotate_left(rotation);
+    let replicas = nodes.iter().filter_map(|id| state.nodes.get(*id)).map(|node| cbb_consensus::get_contact(node));
+    Some(NodeMessage::Placement { epoch: shard.epoch, replicas: replicas.collect() })
 }
 
 #[derive(Default)]

@@ -36,6 +36,8 @@ pub(super) enum Origin {
     Salvage,
     /// This node holds it. Retention can have redacted it.
     Store,
+    /// A disk that an administrator imports holds it. It can be redacted, or a salvaged tail.
+    Import,
 }
 
 impl Candidate {
@@ -116,7 +118,7 @@ pub(super) fn verify_segments(
                 group.iter().zip(buffers.iter_mut()).zip(results)
             {
                 verdicts[*index] = Some(match result {
-                    Ok(()) if *origin != Origin::Store && decoded.has_redaction() => {
+                    Ok(()) if !matches!(origin, Origin::Store | Origin::Import) && decoded.has_redaction() => {
                         Err(Defect::invalid("the segment has a redacted payload"))
                     }
                     Ok(()) => verifier.build_record(*index, robot, segment, decoded),
@@ -175,7 +177,8 @@ impl<'a> Verifier<'a> {
         let robot =
             self.state.robots.get(candidate.robot).ok_or_else(|| Defect::invalid("the robot is not enrolled"))?;
         let segment = candidate.segment.map_err(Defect::invalid)?;
-        if segment.get_final_seal().is_none() && !(candidate.origin == Origin::Salvage && segment.seals.is_empty()) {
+        let is_tail = matches!(candidate.origin, Origin::Salvage | Origin::Import) && segment.seals.is_empty();
+        if segment.get_final_seal().is_none() && !is_tail {
             return Err(Defect::invalid("the last entry of the segment has no seal"));
         }
         Ok((robot, segment))
@@ -192,7 +195,8 @@ impl<'a> Verifier<'a> {
         for (entry_index, event) in decoded.get_system_events() {
             match event {
                 SystemEvent::Genesis(genesis)
-                    if genesis.fleet != self.state.fleet.id || genesis.robot != robot.name.as_str() =>
+                    if genesis.fleet != self.state.fleet.id
+                        || ![robot.name.as_str(), robot.get_genesis_name()].contains(&genesis.robot.as_str()) =>
                 {
                     return Err(Defect::invalid(format!(
                         "the genesis entry names robot {:?} of fleet {}",

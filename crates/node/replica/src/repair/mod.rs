@@ -3,6 +3,7 @@
 //! All of these are one operation: list a peer's ranges, and fetch what this node lacks.
 
 mod anti_entropy;
+mod comparison;
 mod hand_off;
 mod inventory;
 mod recovery;
@@ -11,6 +12,7 @@ mod transfer;
 use std::sync::Arc;
 
 pub use self::anti_entropy::MissingCopies;
+pub use self::comparison::{ForeignStream, ReplicaRanges, find_common_sequences};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -26,4 +28,5 @@ pub(crate) fn start(context: &Arc<Context>) {
     recovery::start(context);
     anti_entropy::start(context);
     hand_off::start(context);
+    comparison::start(context);
 }

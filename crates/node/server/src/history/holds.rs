@@ -25,7 +25,7 @@ pub fn convert_hold(state: &ControlState, hold: &HoldSelection) -> Selection {
     Selection {
         zones: hold.zones.clone(),
         near: hold.near.map(|[x, y, radius]| Circle { x, y, radius }),
-        robots: hold.robots.clone(),
+        robots: state.robots.expand_names(&hold.robots, &[hold.site]),
         types: hold.types.clone(),
         ..Selection::new(site.unwrap_or_default(), hold.from, hold.to)
     }

@@ -2,7 +2,6 @@
 
 mod catch_up;
 mod probe;
-mod successors;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};

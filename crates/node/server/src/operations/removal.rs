@@ -16,6 +16,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const ARCHIVE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) fn start(node: &Arc<Node>) {
+    crate::import::start_hand_off(node);
     node.tasks.spawn(update_removed_keys(node.control.clone(), node.mesh.clone()));
     node.tasks.spawn(watch_archive(Arc::downgrade(node)));
 }
@@ -25,7 +26,7 @@ async fn update_removed_keys(control: Control, mesh: Mesh) {
     while states.wait_for(|state| !state.nodes.ptr_eq(&nodes)).await.is_ok() {
         nodes = control.get_state().nodes.clone();
         let removed_nodes = nodes.iter().filter(|node| node.status == NodeStatus::Removed);
-        mesh.set_removed_keys(removed_nodes.flat_map(|node| node.iter_keys()).map(|key| key.public_key));
+        mesh.set_removed_keys(removed_nodes.flat_map(|node| node.iter_keys().map(|key| (key.public_key, node.id))));
     }
 }
 

@@ -103,6 +103,7 @@ fn list_robot_outages(sites: &[SiteStatus]) -> Vec<String> {
 fn list_problems(node: &Node, members: &[MemberStatus], sites: &[SiteStatus]) -> Vec<String> {
     let mut problems = list_robot_outages(sites);
     problems.extend(node.control.get_state().find_open_gap().map(|gap| gap.describe()));
+    problems.extend(crate::import::describe_pending_imports(&node.control.get_state()));
     let domain_count = BTreeSet::from_iter(members.iter().map(|member| &member.failure_domain)).len();
     if domain_count < REQUIRED_DOMAIN_COUNT {
         problems.push(format!(

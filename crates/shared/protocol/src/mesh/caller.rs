@@ -182,7 +182,7 @@ async fn exchange_frames(
             let ResponseHeader { call_id, body } = frame.decode()?;
             if call_id == REMOVAL_CALL_ID {
                 shared.note_removal();
-                return Err(io::Error::other("this node has been removed from the cluster"));
+                continue;
             }
             let mut state = link.state.lock();
             state.silent_since = None;

@@ -16,8 +16,8 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::{
-    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, REMOVAL_CALL_ID, RequestHeader, ResponseHeader, RobotConnection,
-    Shared, TrafficClass,
+    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, MAX_REMOVED_NODE_FRAME_BYTES, PROTOCOL, REMOVAL_CALL_ID,
+    REMOVED_NODE_METHOD_PREFIX, RequestHeader, ResponseHeader, RobotConnection, Shared, TrafficClass,
 };
 use crate::tls::{Acceptor, HelloRecord};
 use crate::{FrameReader, FrameWriter, robot};
@@ -128,35 +128,46 @@ async fn route_connection(
         return Ok(());
     }
     let peer = shared.peers.read().values().find(|peer| peer.public_keys.contains(&public_key)).map(|peer| peer.id);
-    if peer.is_none() && shared.removed_keys.read().contains(&public_key) {
-        return tokio::time::timeout(HANDSHAKE_TIMEOUT, report_removal(stream)).await?;
-    }
-    let caller = peer.ok_or_else(|| io::Error::other(format!("public_key={public_key} belongs to no node")))?;
+    let removed_node = shared.removed_keys.read().get(&public_key).copied().filter(|_| peer.is_none());
+    let node =
+        peer.or(removed_node).ok_or_else(|| io::Error::other(format!("public_key={public_key} belongs to no node")))?;
+    let caller = Caller { node, public_key, is_removed: removed_node.is_some() };
     let (input, output) = tokio::io::split(stream);
-    let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
+    let mut reader =
+        FrameReader::new(input, if caller.is_removed { MAX_REMOVED_NODE_FRAME_BYTES } else { MAX_FRAME_BYTES });
     let channel: Channel = tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??.decode()?;
-    let serving =
-        serve_calls(shared.clone(), caller, public_key, channel.traffic_class, reader, FrameWriter::new(output));
+    let mut writer = FrameWriter::new(output);
+    if caller.is_removed {
+        writer.queue_frame(&ResponseHeader { call_id: REMOVAL_CALL_ID, body: Err(String::new()) }, None);
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, writer.flush()).await??;
+    }
+    let serving = serve_calls(shared.clone(), caller, channel.traffic_class, reader, writer);
     shared.spawn_connection(channel, async move {
         let Err(error) = serving.await;
-        tracing::debug!(%error, %caller, "connection from a peer ended");
+        tracing::debug!(%error, caller = %node, "connection from a peer ended");
     });
     Ok(())
 }
 
-async fn report_removal(stream: crate::TlsStream) -> io::Result<()> {
-    let (mut input, output) = tokio::io::split(stream);
-    let mut writer = FrameWriter::new(output);
-    writer.queue_frame(&ResponseHeader { call_id: REMOVAL_CALL_ID, body: Err(String::new()) }, None);
-    writer.flush().await?;
-    // Closing with unread requests would reset the connection, which can discard the response.
-    tokio::io::copy(&mut input, &mut tokio::io::sink()).await.map(drop)
+/// The node at the other end of a connection.
+struct Caller {
+    node: NodeId,
+    public_key: PublicKey,
+    is_removed: bool,
+}
+
+impl Caller {
+    /// Whether the key still has the rights with which it connected.
+    fn is_key_current(&self, shared: &Shared) -> bool {
+        let is_peer =
+            shared.peers.read().get(&self.node).is_some_and(|peer| peer.public_keys.contains(&self.public_key));
+        is_peer != self.is_removed
+    }
 }
 
 async fn serve_calls(
     shared: Arc<Shared>,
-    caller: NodeId,
-    public_key: PublicKey,
+    caller: Caller,
     traffic_class: TrafficClass,
     mut reader: robot::Reader,
     mut writer: robot::Writer,
@@ -171,7 +182,7 @@ async fn serve_calls(
             let cost = length.clamp(MIN_REQUEST_COST_BYTES, MAX_UNANSWERED_BYTES) as u32;
             let permit = budget.clone().acquire_many_owned(cost).await.map_err(io::Error::other)?;
             let frame = tokio::time::timeout(IDLE_TIMEOUT, reader.read_frame()).await??;
-            if !shared.peers.read().get(&caller).is_some_and(|peer| peer.public_keys.contains(&public_key)) {
+            if !caller.is_key_current(&shared) {
                 return Err(io::Error::other("the peer's key was removed"));
             }
             let RequestHeader { call_id, method, body } =
@@ -180,7 +191,10 @@ async fn serve_calls(
                 cancellable_calls.lock().get(&call_id).inspect(|call| call.abort());
                 continue;
             }
-            let mut handling = shared.dispatch(caller, method, body, frame.attachment);
+            let mut handling = match caller.is_removed && !method.starts_with(REMOVED_NODE_METHOD_PREFIX) {
+                true => std::future::ready(Err("this node has been removed from the cluster".to_owned())).boxed(),
+                false => shared.dispatch(caller.node, method, body, frame.attachment),
+            };
             if traffic_class.is_cancellable() {
                 let (result, call) = abortable(handling);
                 cancellable_calls.lock().insert(call_id, call);

@@ -34,6 +34,10 @@ const MAX_FRAME_BYTES: usize = 512 << 20;
 const CANCEL_METHOD: &str = "";
 /// In place of a response's call id: the caller has been removed from the cluster.
 const REMOVAL_CALL_ID: u64 = u64::MAX;
+/// A removed node can call only the methods with this prefix. Their handlers must not trust the caller.
+const REMOVED_NODE_METHOD_PREFIX: &str = "removed.";
+/// The limit on one request of a removed node.
+const MAX_REMOVED_NODE_FRAME_BYTES: usize = 64 << 20;
 
 /// Another node.
 pub type Peer = crate::robot::NodeContact;
@@ -133,7 +137,7 @@ struct Shared {
     address: String,
     peers: RwLock<BTreeMap<NodeId, Peer>>,
     /// The keys of the nodes that have been removed from the cluster.
-    removed_keys: RwLock<BTreeSet<PublicKey>>,
+    removed_keys: RwLock<BTreeMap<PublicKey, NodeId>>,
     is_removed: AtomicBool,
     is_overloaded: AtomicBool,
     handlers: RwLock<BTreeMap<&'static str, Handler>>,
@@ -149,7 +153,7 @@ struct Shared {
 impl Shared {
     fn note_removal(&self) {
         if !self.is_removed.swap(true, Ordering::Relaxed) {
-            tracing::error!("this node has been removed from the cluster, and accepts no more events; stop it");
+            tracing::error!("this node has been removed from the cluster, and accepts no more events");
         }
     }
 
@@ -236,7 +240,7 @@ impl Mesh {
     }
 
     /// Replaces the keys whose holders are told, when they connect, that they have been removed from the cluster.
-    pub fn set_removed_keys(&self, public_keys: impl IntoIterator<Item = PublicKey>) {
+    pub fn set_removed_keys(&self, public_keys: impl IntoIterator<Item = (PublicKey, NodeId)>) {
         *self.0.removed_keys.write() = public_keys.into_iter().collect();
     }
 

@@ -275,39 +275,29 @@ async fn node_that_was_declared_lost_returns_the_events_of_another_site() {
 }
 
 #[tokio::test]
-async fn answers_name_a_robot_whose_name_another_site_has_taken_after_a_restore() {
+async fn robot_whose_name_another_site_has_taken_is_served_as_a_namesake() {
     let (cluster, selection) = enroll_again_without_node("", "yard", Some("cart")).await;
     let _witness = start_witness(&cluster, "insurer").await;
     run_agent(&cluster, "gate", "", "").await.assert_success();
     start_lost_node(&cluster).await;
 
-    let answer = run_query(&cluster, &selection).await;
-    let mut names = list_field(&answer["incomplete"], "robot").into_iter();
-    let name = names.find(|name| name.ends_with(".cart")).unwrap_or_else(|| panic!("cart is not named: {answer}"));
-    assert_eq!(list_field(&answer["findings"], "robot"), [name]);
-    let search = cluster.run(&format!("search {selection} --type cart --format json")).await.parse_json();
-    assert!(search["possibly_incomplete"].to_string().contains(name), "{search}");
-    export_until(&cluster, &selection, "events.cbb", "witnessed_before").await;
-    assert!(
-        cluster.run("query --bundle events.cbb --trust-root root.json").await.assert_success().stdout.contains(name)
-    );
+    for selection in [selection.clone(), format!("{selection} --robot cart")] {
+        let answer = run_query(&cluster, &selection).await;
+        assert_eq!(list_field(&answer["events"], "type"), ["old_key", "cart"]);
+        let name = list_field(&answer["events"], "robot")[0];
+        assert_eq!(name, format!("cart~{}", &list_field(&answer["events"], "chain")[0][..12]));
+        let search = cluster.run(&format!("search {selection} --type cart --format json")).await.parse_json();
+        assert_eq!(list_field(&search["events"], "robot"), [name]);
+        export_until(&cluster, &selection, "events.cbb", "witnessed_before").await;
+    }
     assert_eq!(run_query(&cluster, &selection.replace("plant", "yard")).await["events"], json!([]));
-
-    cluster.run(&format!("robot retire {name}")).await.assert_success();
-    let later_time = Timestamp::now() + SignedDuration::from_mins(1);
-    let later_answer = run_query(&cluster, &format!("--site plant --from {later_time} --to {later_time}")).await;
-    assert!(!list_field(&later_answer["incomplete"], "robot").contains(&name), "{later_answer}");
+    record_everywhere(&cluster, "cart").await;
+    assert_eq!(list_finding_kinds(&cluster).await.iter().filter(|kind| *kind != "recorder_loss").count(), 0);
+    cluster.run("robot enroll gate~0123456789ab --site yard --robot-dir other").await.assert_error(2, "namesake");
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: []")]
-async fn known_issue_namesake_at_another_site_hides_the_events_of_a_lost_node() {
-    assert_lost_node_returns_events("yard", Some("cart")).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the answer omits the records that have not moved yet")]
-async fn known_issue_answer_lacks_the_events_of_a_robot_that_was_enrolled_again_until_they_move() {
+async fn robot_that_was_enrolled_again_is_unavailable_until_its_records_have_moved() {
     let (cluster, selection) = enroll_again_without_node(FAULT_SETTING, "plant", Some("cart")).await;
     for index in 0..2 {
         cluster.nodes.wait_until_node_ready(index).await.unwrap();
@@ -321,15 +311,17 @@ async fn known_issue_answer_lacks_the_events_of_a_robot_that_was_enrolled_again_
         crate::node_faults::wait_for_problem(&cluster, index, "disk is full").await;
     }
     cluster.nodes.start_node(2).await.unwrap();
-    let answer = wait_until("a confirmed answer has the merged robot and its replicas", async || {
+    let answer = wait_until("a confirmed answer has the merged robot", async || {
         let answer = run_query(&cluster, &selection).await;
-        let is_merged = answer["selected"].as_array().unwrap().contains(&json!("cart"));
-        let is_available = !list_reasons(&answer).contains(&"cart replicas_unavailable".to_owned());
-        (is_merged && is_available && answer["registry_confirmed"] == true).then_some(answer)
+        (answer["selected"].as_array().unwrap().contains(&json!("cart")) && answer["registry_confirmed"] == true)
+            .then_some(answer)
     })
     .await;
-    let types = list_field(&answer["events"], "type");
-    assert_eq!(types, ["old_key", "cart"], "the answer omits the records that have not moved yet: {answer}");
+    assert_eq!(answer["events"], json!([]));
+    assert!(list_reasons(&answer).contains(&"cart replicas_unavailable".to_owned()), "{answer}");
+    assert!(cluster.run("status").await.stdout.contains("has not ended"));
+    (0..3).for_each(|index| set_faults(&cluster, index, NodeFaults::default()));
+    wait_for_event(&cluster, Timestamp::UNIX_EPOCH + SignedDuration::from_hours(1), "plant", "cart").await;
 }
 
 /// Returns a robot from a node that was declared lost, and that reaches its peers while they cannot reach it.

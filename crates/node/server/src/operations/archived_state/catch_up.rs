@@ -4,13 +4,15 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use cbb_consensus::{ControlError, recover_superseded_states};
 use cbb_control_state::Command;
 use cbb_protocol::{Rpc, TrafficClass};
+use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::Node;
+use crate::import::{import_superseded_states, watch_lost_replicas};
 use crate::operations::lineage::check_lineage;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -68,26 +70,17 @@ fn start_completion(node: &Arc<Node>) {
 pub(super) async fn catch_up(node: Weak<Node>) {
     let Some(current) = node.upgrade() else { return };
     start_completion(&current);
-    let (platform, control, archive) =
-        (current.platform.clone(), current.control.clone(), current.history.archive.clone());
-    let directory = current.config.get_superseded_directory();
+    current.tasks.spawn(watch_lost_replicas(node.clone()).map(drop));
+    let (archive, (merged_sender, mut is_merged)) = (current.history.archive.clone(), watch::channel(false));
+    current.tasks.spawn(
+        import_superseded_states(node, move |node| {
+            node.history.state_archiver.has_recovered_superseded_states.store(true, Ordering::Relaxed);
+            merged_sender.send_replace(true);
+        })
+        .map(drop),
+    );
     drop(current);
-    let recoveries = loop {
-        match recover_superseded_states(&platform, &control, &directory).await {
-            Ok(recoveries) => break recoveries,
-            Err(ControlError::Unavailable(_) | ControlError::Overloaded { .. }) => {
-                tokio::time::sleep(RETRY_INTERVAL).await
-            }
-            Err(error) => {
-                tracing::error!(%error, "cannot recover the control state from before the restore until the next start");
-                break Vec::new();
-            }
-        }
-    };
-    if let Some(node) = node.upgrade() {
-        node.tasks.spawn(super::successors::finish_recoveries(Arc::downgrade(&node), recoveries));
-        node.history.state_archiver.has_recovered_superseded_states.store(true, Ordering::Relaxed);
-    }
+    drop(is_merged.wait_for(|is_merged| *is_merged).await);
     if archive.is_shared()
         && let Err(error) = archive.release_copies().await
     {

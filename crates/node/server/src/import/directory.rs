@@ -1,0 +1,99 @@
+//! Imports a copy of a node's data directory over the HTTP API.
+
+use std::path::{Path, PathBuf};
+
+use cbb_api::operations::IMPORT_PATH;
+use cbb_api::{Client, Request};
+use cbb_archive::{Backend, attach_read_only_tier};
+use cbb_consensus::{read_control_states, read_superseded_state};
+use cbb_control_state::ControlState;
+use cbb_platform::{Platform, WorkClass};
+use cbb_storage::{DamageKind, Store, StoreConfig, StreamStatus};
+
+use super::disk_owner::read_disk_owner;
+use super::protocol::{ImportChannel, ImportError, ImportRequest, ImportResponse};
+use super::sender::{ImportReport, Sender, list_robot_streams};
+
+struct HttpChannel<'a> {
+    client: &'a Client,
+    name: String,
+}
+
+impl ImportChannel for HttpChannel<'_> {
+    async fn send_request(&self, request: ImportRequest) -> Result<ImportResponse, ImportError> {
+        let request = Request::new(http::Method::POST, IMPORT_PATH)
+            .with_parameter("name", Some(&self.name))
+            .with_body("application/octet-stream", request.encode());
+        let body = self.client.fetch_bytes(&request).await?;
+        postcard::from_bytes(&body).map_err(|error| ImportError::Invalid(format!("malformed response: {error}")))
+    }
+}
+
+/// Returns the paths in `directory`, or none if it is missing.
+pub(super) async fn list_paths(platform: &Platform, directory: &Path) -> Result<Vec<PathBuf>, ImportError> {
+    let (file_system, path) = (platform.file_system.clone(), directory.to_owned());
+    match platform.run_blocking(WorkClass::Disk, move || file_system.list_directory(&path)).await {
+        Ok(names) => Ok(names.iter().filter(|name| !name.ends_with(".tmp")).map(|name| directory.join(name)).collect()),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) => Err(ImportError::Disk(format!("{}: {error}", directory.display()))),
+    }
+}
+
+/// Returns every state that has used `directory`, and the cause for each one that cannot be read.
+async fn read_states(platform: &Platform, directory: &Path) -> Result<(Vec<ControlState>, Vec<String>), ImportError> {
+    let mut results = Vec::new();
+    for path in list_paths(platform, directory).await? {
+        // A restore renames the directory to `control.before-restore-TIME`.
+        if path.file_stem().is_some_and(|stem| stem == "control") {
+            results.extend(read_control_states(platform, &path).await);
+        }
+    }
+    for path in list_paths(platform, &directory.join("superseded")).await? {
+        results.push(read_superseded_state(platform, &path).await);
+    }
+    let causes = results.iter().filter_map(|result| Some(result.as_ref().err()?.to_string())).collect();
+    Ok((results.into_iter().flatten().collect(), causes))
+}
+
+/// Returns a name that is equal for all copies of one directory, so that a repetition ends an interrupted import.
+fn derive_import_name(states: &[&ControlState], streams: &[StreamStatus]) -> String {
+    let versions = Vec::from_iter(states.iter().map(|state| state.version));
+    let ranges = Vec::from_iter(streams.iter().map(|stream| (stream.key, &stream.ranges)));
+    let bytes = postcard::to_stdvec(&(versions, ranges)).expect("serialization to a Vec cannot fail");
+    format!("disk-{}", hex::encode(&cbb_crypto::sha256(&[&bytes]).0[..6]))
+}
+
+/// Verifies and saves what `directory` holds. It changes no file. `cold_backend` has the objects of `directory/cold`.
+pub async fn import_directory(
+    platform: &Platform,
+    directory: &Path,
+    cold_backend: Backend,
+    client: &Client,
+    report_progress: impl FnMut(&ImportReport),
+) -> Result<ImportReport, ImportError> {
+    let (states, state_errors) = read_states(platform, directory).await?;
+    let store = Store::open_read_only(platform, StoreConfig::new(directory.join("store"))).await;
+    let store = store.map_err(|error| ImportError::Disk(error.to_string()))?;
+    let _cold_tier = attach_read_only_tier(&store, cold_backend);
+    let states = Vec::from_iter(&states);
+    let streams = list_robot_streams(&store, &states);
+    if states.is_empty() && streams.is_empty() {
+        return Err(state_errors
+            .into_iter()
+            .next()
+            .map_or(ImportError::NoNodeDirectory(directory.to_owned()), ImportError::Disk));
+    }
+
+    let channel = HttpChannel { client, name: derive_import_name(&states, &streams) };
+    let (mut sender, owner) = (Sender::new(&channel, &store), read_disk_owner(platform, directory).await);
+    sender.report.omissions = state_errors;
+    let mut damage_reports = store.take_damage_reports();
+    while let Ok(damage) = damage_reports.try_recv() {
+        if !matches!(damage.kind, DamageKind::Index | DamageKind::Manifest) {
+            sender.report.omissions.push(format!("{} is damaged: {}", damage.path, damage.reason));
+        }
+    }
+    sender.send_states(&states, owner.map(|owner| owner.node), &streams).await?;
+    sender.send_streams(&streams, report_progress).await?;
+    sender.finish(owner).await
+}

@@ -1,0 +1,21 @@
+//! Imports the registry and the records of a disk: an administrator's copy, a returning node's own or a removed node's.
+//!
+//! A sender reads the disk and sends [`ImportRequest`]s to one member, which verifies and commits them. Each request is
+//! idempotent, so an import that fails is repeated from its start.
+
+mod directory;
+mod disk_owner;
+mod own_disk;
+mod protocol;
+mod receiver;
+mod removed_node;
+mod sender;
+
+pub use cbb_archive::Backend;
+pub use directory::import_directory;
+pub(crate) use disk_owner::claim_disk;
+pub(crate) use own_disk::{import_superseded_states, watch_lost_replicas};
+pub use protocol::{ImportError, ImportRequest};
+pub use receiver::{create_abandon_command, describe_pending_imports, handle_request};
+pub(crate) use removed_node::start_hand_off;
+pub use sender::ImportReport;

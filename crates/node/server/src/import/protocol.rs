@@ -1,0 +1,82 @@
+//! The messages of an import.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use cbb_api::ApiError;
+use cbb_control_state::{ControlState, DiskOwner};
+use cbb_format::{ChainId, FleetId, NodeId, SequenceRange};
+use cbb_replica::{ForeignStream, ReplicaRanges};
+use serde::{Deserialize, Serialize};
+
+/// Precedes a request over HTTP. The encoding is that of the node protocol, and changes with its version.
+const HEADER: &[u8] = b"cbb import 4\n";
+
+/// Why an import has stopped. It can be repeated.
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    #[error("{0} has no control state and no records; name a node's data_directory")]
+    NoNodeDirectory(std::path::PathBuf),
+    #[error("cannot read the data directory: {0}")]
+    Disk(String),
+    /// Repeating the request cannot succeed.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    Unavailable(String),
+    #[error(transparent)]
+    Api(#[from] ApiError),
+}
+
+impl From<cbb_consensus::ControlError> for ImportError {
+    fn from(error: cbb_consensus::ControlError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+/// One step of an import.
+#[derive(Serialize, Deserialize)]
+pub enum ImportRequest {
+    /// Marks `robots` and the owners of `chains` as pending.
+    Begin { fleet: Option<FleetId>, robots: BTreeSet<String>, chains: BTreeSet<ChainId> },
+    /// Commits what only `state` has. It is from the disk of `owner`.
+    Merge { state: Box<ControlState>, owner: Option<NodeId> },
+    /// Asks which entries of a stream the replicas hold.
+    Compare(ForeignStream),
+    /// Verifies and saves the concatenated records of one stream.
+    Save(Bytes),
+    /// Ends the import. It names `complete_disk` if the replicas now have everything of that disk.
+    Finish { complete_disk: Option<DiskOwner> },
+}
+
+/// The result of an [`ImportRequest`]. The fields that do not apply are empty.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ImportResponse {
+    pub(super) replicas: Vec<ReplicaRanges>,
+    pub(super) refused_ranges: Vec<(SequenceRange, String)>,
+    pub(super) refused_changes: Vec<String>,
+}
+
+impl ImportRequest {
+    pub(super) fn encode(&self) -> Bytes {
+        postcard::to_extend(self, HEADER.to_vec()).expect("serialization to a Vec cannot fail").into()
+    }
+
+    /// Decodes the body of an HTTP request.
+    pub fn decode(bytes: &[u8]) -> Result<Self, ImportError> {
+        let request = bytes.strip_prefix(HEADER).and_then(|body| postcard::from_bytes(body).ok());
+        request.ok_or_else(|| ImportError::Invalid("the body is not from `cbb node import` of this release".to_owned()))
+    }
+}
+
+impl ImportResponse {
+    /// Returns the body of an HTTP response.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("serialization to a Vec cannot fail")
+    }
+}
+
+/// The way from the reader of a disk to a member.
+pub(super) trait ImportChannel: Sync {
+    fn send_request(&self, request: ImportRequest) -> impl Future<Output = Result<ImportResponse, ImportError>> + Send;
+}

@@ -1,0 +1,182 @@
+//! A member's side of an import.
+
+use std::collections::BTreeSet;
+
+use cbb_consensus::{Control, ControlError};
+use cbb_control_state::{Annotation, Command, ControlState, ImportCommand, RECOVERY_PASS_COUNT};
+use cbb_format::{Finding, FindingKind, FleetId, NodeId, SequenceSet, StoredRecord, StreamClass};
+use cbb_replica::{ForeignStream, Trust};
+
+use super::protocol::{ImportError, ImportRequest, ImportResponse};
+use super::sender::find_quorum_sequences;
+use crate::Node;
+
+/// Keeps one node's proposals far below the limit of its queue.
+const COMMANDS_PER_BATCH: usize = 1024;
+const OBSOLETE_LOSS_NOTE: &str = "an import has returned what this finding names";
+
+/// Runs one step of the import `name`, which an administrator or a member sends.
+pub async fn handle_request(node: &Node, name: &str, request: ImportRequest) -> Result<ImportResponse, ImportError> {
+    node.control.confirm_version_across_election().await?;
+    let (state, mut response) = (node.control.get_state(), ImportResponse::default());
+    match request {
+        ImportRequest::Begin { fleet, mut robots, chains } => {
+            fleet.map_or(Ok(()), |fleet| check_fleet(&state, fleet))?;
+            robots.extend(chains.iter().filter_map(|chain| Some(state.robots.get_by_chain(chain)?.name.clone())));
+            let command = ImportCommand::Begin { name: name.to_owned(), robots, time: node.get_wall_time() };
+            node.control.propose(Command::Import(command)).await?;
+        }
+        ImportRequest::Merge { .. } | ImportRequest::Save(_) if state.imports.get(name).is_none() => {
+            return Err(ImportError::Invalid(format!("import {name} has ended meanwhile; repeat it")));
+        }
+        ImportRequest::Merge { state: imported, owner } => {
+            check_fleet(&state, imported.fleet.id)?;
+            response.refused_changes = merge_state(&node.control, &imported, owner).await?;
+        }
+        request => return handle_transfer(node, name, request, Trust::Member).await,
+    }
+    Ok(response)
+}
+
+/// Runs one of the steps that a removed node may request too.
+pub(super) async fn handle_transfer(
+    node: &Node,
+    name: &str,
+    request: ImportRequest,
+    trust: Trust,
+) -> Result<ImportResponse, ImportError> {
+    let mut response = ImportResponse::default();
+    match request {
+        ImportRequest::Begin { .. } | ImportRequest::Merge { .. } => {
+            return Err(ImportError::Invalid("a removed node cannot change the registry".to_owned()));
+        }
+        ImportRequest::Compare(stream) => response.replicas = node.replica.compare_stream(stream).await,
+        ImportRequest::Save(bytes) => {
+            let records = StoredRecord::parse_all(&bytes).map_err(|error| ImportError::Invalid(error.to_string()))?;
+            let result = node.replica.import_records(records, trust, &format!("import {name}")).await;
+            response.refused_ranges = result.map_err(|error| ImportError::Unavailable(error.to_string()))?;
+        }
+        ImportRequest::Finish { complete_disk } => {
+            propose_commands(&node.control, list_loss_annotations(node).await).await?;
+            let state = node.control.get_state();
+            let is_awaited = |owner: NodeId| state.imports.iter().any(|(_, import)| import.lost_nodes.contains(&owner));
+            let resolution = complete_disk.filter(|disk| is_awaited(disk.node)).map(ImportCommand::ResolveDisk);
+            let end = state
+                .imports
+                .get(name)
+                .filter(|_| trust == Trust::Member)
+                .map(|_| ImportCommand::Finish { name: name.to_owned() });
+            propose_commands(&node.control, resolution.into_iter().chain(end).map(Command::Import).collect()).await?;
+        }
+    }
+    Ok(response)
+}
+
+fn check_fleet(state: &ControlState, fleet: FleetId) -> Result<(), ImportError> {
+    match fleet == state.fleet.id {
+        true => Ok(()),
+        false => Err(ImportError::Invalid(format!("the disk belongs to fleet {fleet}, not {}", state.fleet.id))),
+    }
+}
+
+/// Commits what only `imported` has, and returns the causes of the changes that were refused.
+async fn merge_state(
+    control: &Control,
+    imported: &ControlState,
+    owner: Option<NodeId>,
+) -> Result<Vec<String>, ControlError> {
+    let mut refusals = Vec::new();
+    for _ in 0..RECOVERY_PASS_COUNT {
+        refusals = propose_commands(control, control.get_state().list_import_commands(imported)).await?;
+    }
+    let state = control.get_state();
+    if let Some(owner) = owner.filter(|_| state.is_being_restored()) {
+        refusals.extend(propose_commands(control, state.list_replica_commands(imported, owner)).await?);
+    }
+    // This can close a gap, so it follows everything that the gap protects.
+    if refusals.is_empty() {
+        refusals = propose_commands(control, vec![imported.create_merge_history_command(owner)]).await?;
+    }
+    Ok(refusals)
+}
+
+async fn propose_commands(control: &Control, commands: Vec<Command>) -> Result<Vec<String>, ControlError> {
+    let mut refusals = Vec::new();
+    for batch in commands.chunks(COMMANDS_PER_BATCH) {
+        for result in control.propose_all(batch.to_vec()).await {
+            match result {
+                Err(ControlError::Refused(error)) => refusals.push(format!("a change of the registry: {error}")),
+                result => drop(result?),
+            }
+        }
+    }
+    Ok(refusals)
+}
+
+/// Returns a note for each `recorder_loss` finding whose entries a quorum holds, or whose placeholder is withdrawn.
+async fn list_loss_annotations(node: &Node) -> Vec<Command> {
+    let (state, mut commands) = (node.control.get_state(), Vec::new());
+    let losses = state.findings.iter().filter(|record| {
+        record.finding.kind == FindingKind::RecorderLoss
+            && record.annotations.iter().all(|it| it.text != OBSOLETE_LOSS_NOTE)
+    });
+    for record in Vec::from_iter(losses) {
+        let Finding { robot, chain, sequences, .. } = record.finding;
+        let is_obsolete = match chain.zip(sequences) {
+            Some((chain, sequences)) => {
+                let (class, ranges, archived) = (StreamClass::Sealed, Vec::new(), SequenceSet::default());
+                let replicas = node.replica.compare_stream(ForeignStream { chain, class, ranges, archived }).await;
+                let copies =
+                    replicas.iter().map(|replica| replica.ranges.iter().map(|range| range.sequences).collect());
+                find_quorum_sequences(&Vec::from_iter(copies)).covers(sequences)
+            }
+            None => robot.and_then(|robot| state.robots.get(robot)).is_some_and(|it| it.is_withdrawn_placeholder()),
+        };
+        let annotation =
+            Annotation { author: "cbb".to_owned(), time: node.get_wall_time(), text: OBSOLETE_LOSS_NOTE.to_owned() };
+        commands.extend(is_obsolete.then_some(Command::AnnotateFinding { finding: record.id, annotation }));
+    }
+    commands
+}
+
+fn list_node_names(state: &ControlState, nodes: &[NodeId]) -> String {
+    Vec::from_iter(nodes.iter().filter_map(|node| Some(state.nodes.get(*node)?.name.as_str()))).join(", ")
+}
+
+/// Returns a sentence for each pending import, which says how to end it.
+pub fn describe_pending_imports(state: &ControlState) -> impl Iterator<Item = String> {
+    state.imports.iter().map(|(name, import)| {
+        let (robot_count, nodes) = (import.robots.len(), list_node_names(state, &import.lost_nodes));
+        let cause = match import.lost_nodes.is_empty() {
+            true => "has not ended; if it was interrupted, repeat it".to_owned(),
+            false => format!("awaits the disks of {nodes}; start these nodes or run `cbb node import`"),
+        };
+        format!("import {name} of {robot_count} robot(s) {cause}, or give it up with `cbb node abandon-import {name}`")
+    })
+}
+
+/// Returns the command that ends the pending import `name`, and records what can be lost with it.
+pub fn create_abandon_command(node: &Node, state: &ControlState, name: &str, actor: &str) -> Option<Command> {
+    let import = state.imports.get(name)?;
+    let (detail, robots) = match import.lost_nodes.is_empty() {
+        true => (
+            format!("import {name} was abandoned, so its disk can have events that are not served"),
+            BTreeSet::from([None]),
+        ),
+        false => (
+            format!(
+                "the robot's last acknowledged events can be lost with {}",
+                list_node_names(state, &import.lost_nodes)
+            ),
+            import.robots.iter().map(|name| Some(state.robots.get_by_name(name)?.id)).collect(),
+        ),
+    };
+    let finding = Finding {
+        discriminator: import.started_at as u64,
+        submitted_by: actor.to_owned(),
+        ..Finding::new(FindingKind::RecorderLoss, node.id, node.get_wall_time(), detail)
+    };
+    let reports =
+        robots.into_iter().map(|robot| Command::ReportFinding(Box::new(Finding { robot, ..finding.clone() })));
+    Some(Command::Atomic(reports.chain([Command::Import(ImportCommand::Finish { name: name.to_owned() })]).collect()))
+}

@@ -1,0 +1,195 @@
+//! Sends what a disk holds and the replicas lack.
+
+use std::collections::BTreeSet;
+
+use cbb_control_state::{ControlState, DiskOwner, QUORUM_SIZE};
+use cbb_format::{NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
+use cbb_replica::{ForeignStream, ReplicaRanges, find_common_sequences};
+use cbb_storage::{Store, StoreError, StreamStatus};
+use futures::{StreamExt, stream};
+
+use super::protocol::{ImportChannel, ImportError, ImportRequest};
+
+const PAGE_BYTES: usize = 1 << 20;
+const MAX_CONCURRENT_ROBOTS: usize = 8;
+
+/// What an import has done.
+#[derive(Debug, Default)]
+pub struct ImportReport {
+    /// The entries that were sent and saved.
+    pub saved_entries: u64,
+    /// The entries that a quorum of the replicas held already.
+    pub known_entries: u64,
+    /// Describes each range or change that is damaged or was refused.
+    pub omissions: Vec<String>,
+}
+
+impl ImportReport {
+    fn add_omission(&mut self, stream: &StreamKey, sequences: SequenceRange, cause: impl std::fmt::Display) {
+        self.omissions.push(format!("chain={} sequences={sequences}: {cause}", stream.chain));
+    }
+}
+
+/// Returns the streams of `store` that hold robots' entries. `states` are those that have used the store.
+pub(super) fn list_robot_streams(store: &Store, states: &[&ControlState]) -> Vec<StreamStatus> {
+    let is_of_recorder = |key: &StreamKey| {
+        let owner = states.iter().find_map(|state| state.robots.get_by_chain(&key.chain));
+        owner.or_else(|| states.iter().find_map(|state| state.robots.get(key.robot))).is_some_and(|it| it.is_recorder)
+    };
+    let mut streams = store.list_all_streams();
+    streams.retain(|stream| !stream.ranges.is_empty() && !is_of_recorder(&stream.key));
+    streams.sort_unstable_by_key(|stream| stream.key);
+    streams
+}
+
+/// One import of one store.
+pub(super) struct Sender<'a, C> {
+    channel: &'a C,
+    store: &'a Store,
+    pub report: ImportReport,
+}
+
+impl<'a, C: ImportChannel> Sender<'a, C> {
+    pub fn new(channel: &'a C, store: &'a Store) -> Self {
+        Self { channel, store, report: ImportReport::default() }
+    }
+
+    /// Marks the robots of `streams` as pending, and then commits what only `states` have.
+    pub async fn send_states(
+        &mut self,
+        states: &[&ControlState],
+        owner: Option<NodeId>,
+        streams: &[StreamStatus],
+    ) -> Result<(), ImportError> {
+        let mut robots = BTreeSet::new();
+        for (state, stream) in states.iter().flat_map(|state| streams.iter().map(move |stream| (state, stream))) {
+            let robot = state.robots.get_by_chain(&stream.key.chain).or(state.robots.get(stream.key.robot));
+            robots.extend(robot.map(|robot| robot.get_genesis_name().to_owned()));
+        }
+        let (fleet, chains) = (states.first().map(|it| it.fleet.id), streams.iter().map(|it| it.key.chain).collect());
+        self.channel.send_request(ImportRequest::Begin { fleet, robots, chains }).await?;
+        for state in states {
+            let request = ImportRequest::Merge { state: Box::new(ControlState::clone(state)), owner };
+            self.report.omissions.extend(self.channel.send_request(request).await?.refused_changes);
+        }
+        Ok(())
+    }
+
+    /// Saves what the replicas lack of `streams`, which are in the order of their keys.
+    pub async fn send_streams(
+        &mut self,
+        streams: &[StreamStatus],
+        mut report_progress: impl FnMut(&ImportReport),
+    ) -> Result<(), ImportError> {
+        let (channel, store) = (self.channel, self.store);
+        // A stream can introduce the chain or a key of the robot's next stream.
+        let transfers = streams.chunk_by(|left, right| left.key.robot == right.key.robot).map(|streams| async move {
+            let mut sender = Self::new(channel, store);
+            for stream in streams {
+                sender.send_stream(stream).await?;
+            }
+            Ok::<_, ImportError>(sender.report)
+        });
+        let mut reports = stream::iter(Vec::from_iter(transfers)).buffer_unordered(MAX_CONCURRENT_ROBOTS);
+        while let Some(report) = reports.next().await.transpose()? {
+            self.report.saved_entries += report.saved_entries;
+            self.report.known_entries += report.known_entries;
+            self.report.omissions.extend(report.omissions);
+            report_progress(&self.report);
+        }
+        Ok(())
+    }
+
+    /// Ends the import of the disk of `owner`.
+    pub async fn finish(self, owner: Option<DiskOwner>) -> Result<ImportReport, ImportError> {
+        let complete_disk = owner.filter(|_| self.report.omissions.is_empty());
+        self.channel.send_request(ImportRequest::Finish { complete_disk }).await?;
+        Ok(self.report)
+    }
+
+    async fn send_stream(&mut self, stream: &StreamStatus) -> Result<(), ImportError> {
+        let (key, archived) = (stream.key, self.store.get_archived_sequences(&stream.key));
+        let foreign = ForeignStream {
+            chain: key.chain,
+            class: key.class,
+            ranges: stream.ranges.clone(),
+            archived: archived.clone(),
+        };
+        let replicas = self.channel.send_request(ImportRequest::Compare(foreign)).await?.replicas;
+        let held: SequenceSet = stream.ranges.iter().map(|range| range.sequences).collect();
+        let missing = held.subtract(&self.find_saved_sequences(stream, &archived, replicas).await);
+        self.report.known_entries += held.get_count() - missing.get_count();
+        for range in missing.subtract(&archived).get_ranges().iter().chain(missing.intersect(&archived).get_ranges()) {
+            self.send_range(&key, *range).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the entries of `stream` that a quorum of `replicas` is proven to hold, or can read from the archive.
+    async fn find_saved_sequences(
+        &self,
+        stream: &StreamStatus,
+        archived: &SequenceSet,
+        replicas: Vec<ReplicaRanges>,
+    ) -> SequenceSet {
+        let mut copies = Vec::new();
+        for ReplicaRanges { ranges, common } in replicas {
+            let mut copy = archived.intersect(&ranges.iter().map(|range| range.sequences).collect());
+            // A sequence of a fork does not name one entry.
+            if !stream.is_forked {
+                let own_common = find_common_sequences(self.store, &stream.key, &ranges).await;
+                common.get_ranges().iter().chain(own_common.get_ranges()).for_each(|range| copy.insert(*range));
+            }
+            copies.push(copy);
+        }
+        find_quorum_sequences(&copies)
+    }
+
+    async fn send_range(&mut self, key: &StreamKey, mut sequences: SequenceRange) -> Result<(), ImportError> {
+        loop {
+            let version = self.store.get_robot_version(key.robot);
+            let page = match self.store.read_records(key, sequences, PAGE_BYTES).await {
+                Ok(page) => page,
+                Err(error) => {
+                    self.report.add_omission(key, sequences, &error);
+                    // The store drops damaged blocks, so the next read passes them.
+                    match matches!(error, StoreError::Corrupt { .. })
+                        && self.store.get_robot_version(key.robot) != version
+                    {
+                        true => continue,
+                        false => return Ok(()),
+                    }
+                }
+            };
+            let records = Vec::from_iter(page.records.into_iter().filter(|record| !record.is_tombstone()));
+            let mut saved: SequenceSet = records.iter().map(|record| record.get_summary().range.sequences).collect();
+            if !records.is_empty() {
+                let parts = Vec::from_iter(records.iter().flat_map(StoredRecord::get_parts).map(|part| &part[..]));
+                let mut refusals =
+                    self.channel.send_request(ImportRequest::Save(parts.concat().into())).await?.refused_ranges;
+                refusals.iter().for_each(|(range, _)| saved.remove(*range));
+                refusals.dedup_by(|(next, next_cause), (range, cause)| {
+                    let is_joined = next_cause == cause && next.first == range.last + 1;
+                    range.last = if is_joined { next.last } else { range.last };
+                    is_joined
+                });
+                refusals.into_iter().for_each(|(range, cause)| self.report.add_omission(key, range, cause));
+            }
+            let Some(next_sequence) = page.next_sequence else {
+                self.report.saved_entries += saved.intersect(&SequenceSet::from_iter([sequences])).get_count();
+                return Ok(());
+            };
+            let page_sequences = SequenceSet::from_iter([SequenceRange::new(sequences.first, next_sequence - 1)]);
+            self.report.saved_entries += saved.intersect(&page_sequences).get_count();
+            sequences.first = next_sequence;
+        }
+    }
+}
+
+/// Returns the sequences that are in a quorum of `copies`.
+pub(super) fn find_quorum_sequences(copies: &[SequenceSet]) -> SequenceSet {
+    const { assert!(QUORUM_SIZE == 2) };
+    let pairs =
+        copies.iter().enumerate().flat_map(|(index, left)| copies[..index].iter().map(move |right| (left, right)));
+    pairs.flat_map(|(left, right)| left.intersect(right).get_ranges().to_vec()).collect()
+}
