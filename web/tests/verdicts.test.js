@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { cpSync } from "node:fs";
 import { describe, it } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import { clickButton, downloadFile, getRegion, readCanvasTexts, waitForText } from "./support/browser.js";
 import { setUpCluster } from "./support/cluster.js";
@@ -50,7 +51,8 @@ describe("verdicts", () => {
   it("of a comparison do not reverse a backdated event, and have the command's warnings", async (test) => {
     createSite("compared", ["early", "late"]);
     const [first] = workspace.recordEvents("early", [{ type: "stop" }]);
-    // This event is recorded after the first, and happened before it.
+    // The second event is recorded later than an entry's delay field can bridge, and happened before the first.
+    await setTimeout(1500);
     const [second] = workspace.recordEvents("late", [{ type: "stop", age_ms: 600_000 }]);
     const [event, other] = [`early:${first.sequence}`, `late:${second.sequence}`];
     const view = ["--site", "compared", "--from", startTime, "--to", closeWindow(["early", "late"])];
@@ -58,7 +60,7 @@ describe("verdicts", () => {
     const page = await openUrl(test, await workspace.startServer(["view", "compared.cbb", ...TRUST_ROOT]));
     await waitForText(page, "opened offline");
     await page.goto(`${page.url().split("#")[0]}#/incident?${new URLSearchParams({ event, other })}`);
-    await waitForText(page, "? Unknown");
+    assert.equal(await page.locator(".relation h3").innerText(), "? Unknown");
     const shown = await getRegion(page, "Inspector").locator("[data-warning]").allInnerTexts();
     assert.deepEqual(shown, listMessages(["explain", event, other, "--bundle", "compared.cbb", ...TRUST_ROOT]));
   });

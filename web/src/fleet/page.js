@@ -53,7 +53,7 @@ async function renderLatestFindings(site, signal) {
     findings.length === 0 &&
       renderState("Findings not confirmed", "The nodes that answered know of no defect at this site."),
     findings.length > FINDING_LIMIT && p({ class: "callout warning" }, limitText),
-    renderFindings(findings.slice(-FINDING_LIMIT).reverse()),
+    findings.length > 0 && renderFindings(findings.slice(-FINDING_LIMIT).reverse()),
   ];
 }
 

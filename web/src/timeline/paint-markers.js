@@ -106,7 +106,8 @@ export function paintMarkers(layout) {
   paintVisible(layout, layout.unresolvedEvents, ([x, y], index) => {
     // The mark is at the event's own x, because a neighbour can be directly beside it. A key event's label is on the other side.
     const side = -(layout.keyEventLabelSides.get(index) ?? -1);
-    const markY = keyEvents.includes(index) ? y + side * (KEY_MARKER_RADIUS + 3) : y;
+    const hasMarker = keyEvents.includes(index) || timeline.flags[index] & Flag.URGENT;
+    const markY = hasMarker ? y + side * (KEY_MARKER_RADIUS + 3) : y;
     surface.traceCircle([x, markY], CITATION_MARK_RADIUS);
     surface.strokePath("surface", 2);
     surface.fillPath("warning");
@@ -118,7 +119,8 @@ export function paintMarkers(layout) {
   });
   paintVisible(layout, labelled, ([x, y], index) => {
     const side = layout.keyEventLabelSides.get(index) ?? -1;
-    const offsets = layout.getRow(index).hasKeyEvent ? [side * LABEL_OFFSET, -side * LABEL_OFFSET] : [];
+    const otherSideOffset = LABEL_OFFSET + (timeline.citationFlags.has(index) ? CITATION_MARK_RADIUS + 2 : 0);
+    const offsets = layout.getRow(index).hasKeyEvent ? [side * LABEL_OFFSET, -side * otherSideOffset] : [];
     /** @type {(width: number) => Point[]} */
     const listCandidates = (width) => [
       ...offsets.flatMap((offset) =>

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cbb_causality::{Area, ZoneMap};
 use cbb_evidence::{Answer, Event, Interval, Reason, Selection, describe_unknown_types};
-use cbb_warning::{Warning, WarningKind, format_count, is_complete};
+use cbb_warning::{Warning, WarningKind, format_count, format_names, is_complete};
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -207,8 +207,10 @@ impl Search {
         let robots =
             selection.robots.iter().filter(|robot| answer.get_summary().selected.binary_search(robot).is_err());
         let types = selection.types.iter().filter(|event_type| !own_selection.accepts_type(event_type));
-        let label = "This bundle does not select these, so only its context was searched";
-        let warning = Warning::from_names(WarningKind::OutsideBundle, label, &Vec::from_iter(robots.chain(types)));
+        let names = Vec::from_iter(robots.chain(types));
+        let message =
+            format!("This bundle does not select {}, so only its context was searched.", format_names(&names));
+        let warning = (!names.is_empty()).then(|| Warning::new(WarningKind::OutsideBundle, message));
         self.search_bundle(answer, false, warning)
     }
 
