@@ -86,11 +86,11 @@ async fn insert_segment(data_directory: &Path, bytes: bytes::Bytes) {
     store.close().await;
 }
 
-/// Makes the commands ask only node 0, which prefers its own copy.
-fn select_first_node(cluster: &TestCluster) {
+/// Makes the commands ask only the node at `index`, which prefers its own copy.
+fn select_node(cluster: &TestCluster, index: usize) {
     let path = cluster.get_path("cluster/client.toml");
     let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
-    config["endpoints"].as_array_mut().unwrap().truncate(1);
+    config["endpoints"] = vec![config["endpoints"][index].clone()].into();
     std::fs::write(&path, config.to_string()).unwrap();
 }
 
@@ -137,10 +137,14 @@ async fn export_verifies_if_one_replica_keeps_the_start_of_a_leaf_that_the_other
     let selection = &format!("--site plant --from {start} --to {}", Timestamp::now());
     export_until(&cluster, selection, "incident.cbb", "witnessed_before").await;
 
-    // Only node 0 has a short segment, which was never acknowledged. The robot then sends a longer one to the others.
-    cluster.nodes.kill_node(0).await.unwrap();
-    insert_segment(cluster.nodes.get_node_data_directory(0), robot.build_segment(3, 10)).await;
-    let mut connection = robot.connect(1).await;
+    // Only the last replica has a short segment, which was never acknowledged. The robot then sends a longer one to the
+    // others. The first replica is the primary, so the log cannot take the short segment again.
+    let placement = cluster.run("placement --format json").await.parse_json();
+    let last_replica = placement["shards"][0]["replicas"][2].as_str().unwrap();
+    let index = last_replica.strip_prefix("node-").unwrap().parse::<usize>().unwrap() - 1;
+    cluster.nodes.kill_node(index).await.unwrap();
+    insert_segment(cluster.nodes.get_node_data_directory(index), robot.build_segment(3, 10)).await;
+    let mut connection = robot.connect((index + 1) % 3).await;
     for (first, last) in [(3, 20), (21, 22)] {
         connection.upload(robot.build_segment(first, last)).await.unwrap();
         export_until(&cluster, selection, "incident.cbb", "witnessed_before").await;
@@ -152,12 +156,12 @@ async fn export_verifies_if_one_replica_keeps_the_start_of_a_leaf_that_the_other
     })
     .await;
 
-    break_compaction(&cluster, 0);
-    cluster.nodes.start_node(0).await.unwrap();
+    break_compaction(&cluster, index);
+    cluster.nodes.start_node(index).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();
-    select_first_node(&cluster);
+    select_node(&cluster, index);
     let has_both_segments = async || (list_events(&run_query(&cluster, selection).await).len() == 9).then_some(());
-    wait_until("node 0 lists the headers of its short segment", has_both_segments).await;
+    wait_until("the replica lists the headers of its short segment", has_both_segments).await;
     assert_eq!(export_and_verify(&cluster, selection).await["authentic"], true);
     let answer = run_query(&cluster, "--bundle incident.cbb --trust-root root.json").await;
     assert!(list_reasons(&answer).contains(&"cart expired".into()), "{answer}");
