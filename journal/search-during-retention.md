@@ -14,5 +14,5 @@ The coordinator also checks that it loaded every candidate, not only the ends of
 
 **Test.** `search_during_a_pass_has_every_match_or_names_the_robot`, `tombstone_is_certain_only_in_a_window_that_it_overlaps`.
 
-**Open lead.** In extended seed 30503, shortly after this fix, one limited search after retention named a robot as `expired` that the unlimited search did not. Its events were the same.
-It was not traced. A possible cause is a resent record that has expired on only one replica.
+**A second cause.** In extended seeds 30503 and later 58, a search named a robot as `expired` that its query did not. Seed 58 was traced: the tombstone of a
+resent record overlapped the start of a long cold block, and the scan dated that tombstone by the block. Only a tombstone that covers the block is now certain.

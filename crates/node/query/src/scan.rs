@@ -534,9 +534,9 @@ impl Candidates {
         // No token digest of the result is read.
         self.records = self.records.take().map(|it| self.filter.expiry_set.filter_records(it, 0)).transpose()?;
         // A read from the archive can be later than the search of the index.
-        let has_tombstone = self.records.iter().flatten().any(StoredRecord::is_tombstone);
-        let mut expiry =
-            if has_tombstone { ScanExpiry::from_times(self.times, &self.filter) } else { ScanExpiry::Absent };
+        let tombstones = self.records.iter().flatten().filter(|record| record.is_tombstone());
+        let deleted = SequenceSet::from_iter(tombstones.map(|record| record.get_summary().range.sequences));
+        let mut expiry = ScanExpiry::from_deleted_entries(&deleted, self.sequences, self.times, &self.filter);
         let (StreamFilter { filter, window, .. }, mut decoded) = (&self.filter, DecodedSegment::default());
         // Records can overlap each other. In a forked stream, equal sequences are of different entries.
         let (mut tallied, mut repeated_tally) = (SequenceSet::default(), FieldTally::default());

@@ -3,7 +3,7 @@
 //! A search's coverage is evaluated before its scan, and possibly on replicas that have yet to apply a retention pass.
 
 use cbb_causality::{Interval, Window};
-use cbb_format::{SequenceRange, Summary, SummaryFlags};
+use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
 use cbb_storage::{SearchInterrupt, StreamIndex};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,18 @@ impl ScanExpiry {
         }
     }
 
+    /// Returns the value for a block with `sequences` and the bounds `times`, whose read returned tombstones of `deleted`.
+    /// The tombstone of a resent record can overlap the start of a block that goes on for minutes.
+    pub(crate) fn from_deleted_entries(
+        deleted: &SequenceSet,
+        sequences: SequenceRange,
+        times: [Interval; 2],
+        filter: &StreamFilter,
+    ) -> Self {
+        let limit = if deleted.covers(sequences) { Self::Certain } else { Self::Possible };
+        if deleted.is_empty() { Self::Absent } else { Self::from_times(times, filter).min(limit) }
+    }
+
     /// Returns the value for the tombstones of `sequences`.
     pub(crate) fn from_tombstones(
         index: &StreamIndex<'_>,
@@ -69,6 +81,19 @@ mod tests {
 
     use super::*;
     use crate::testing::open_store_with;
+
+    #[test]
+    fn tombstone_that_overlaps_the_start_of_a_block_is_not_certain_for_its_end() {
+        let (stream, window) = (TestChain::new(1).stream, Window { from: 80, to: 90 });
+        let (policy, expiry_set) = (ClockPolicy::new(0, 0), Default::default());
+        let filter = StreamFilter { stream, is_forked: false, filter: Arc::default(), window, policy, expiry_set };
+        let judge = |last| {
+            let (deleted, times) =
+                ([SequenceRange::new(0, last)].into_iter().collect(), [10, 100].map(|it| Interval::new(it, it)));
+            ScanExpiry::from_deleted_entries(&deleted, SequenceRange::new(10, 100), times, &filter)
+        };
+        assert_eq!([20, 100].map(judge), [ScanExpiry::Possible, ScanExpiry::Certain]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn tombstone_is_certain_only_in_a_window_that_it_overlaps() {
