@@ -2,8 +2,9 @@
 
 use cbb_evidence::Reason;
 
-use crate::administration::ActKind;
+use crate::administration::{Act, ActKind};
 use crate::checks::{AnswerCheck, Positions, accepts_name, describe_event};
+use crate::site::SITE;
 use crate::truth::format_robot_name;
 use crate::truth::{CLUSTER_TIME_ERROR_NS, TrueEvent};
 
@@ -21,10 +22,15 @@ impl AnswerCheck<'_> {
             || self.truth.administration.repaired_at.is_some_and(|it| it <= self.asked_at)
     }
 
+    fn can_be_unknown(&self, act: &Act) -> bool {
+        self.truth.administration.can_be_unknown(act, self.asked_at, *self.question.window.start())
+    }
+
     /// Returns whether the answer need not name `robot` at all.
     pub fn can_omit_robot(&self, robot: usize) -> bool {
         let (administration, end) = (&self.truth.administration, *self.question.window.end());
-        let is_binding = |act| !administration.can_be_unknown(act, self.asked_at);
+        let is_binding =
+            |act: &Act| matches!(act.kind, ActKind::Enrollment { site: SITE, .. }) && !self.can_be_unknown(act);
         let mut enrollments = administration.iter_enrollments(robot).filter(|act| is_binding(act));
         administration.late_robots.contains(&robot)
             && !(self.is_registry_current()
@@ -36,7 +42,7 @@ impl AnswerCheck<'_> {
         let administration = &self.truth.administration;
         administration.iter_enrollments(event.robot).any(|act| {
             matches!(act.kind, ActKind::Enrollment { chain, .. } if chain == event.token.chain)
-                && (administration.can_be_unknown(act, self.asked_at)
+                && (self.can_be_unknown(act)
                     || (administration.can_be_lost(act, self.asked_at) && !self.is_registry_current()))
         })
     }
@@ -101,7 +107,7 @@ impl AnswerCheck<'_> {
             let is_revoked = revocations.any(|act| {
                 matches!(act.kind, ActKind::KeyRevocation { chain, .. } if chain == event.token.chain)
                     && act.is_confirmed_before(event.time.min(self.asked_at))
-                    && !administration.can_be_unknown(act, self.asked_at)
+                    && !self.can_be_unknown(act)
             });
             if is_revoked && !is_marked && self.is_registry_current() {
                 return Err(format!("revocation: {} is not marked, and its key was revoked", describe_event(event)));

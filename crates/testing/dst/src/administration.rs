@@ -12,6 +12,7 @@ pub enum ActKind {
         robot: usize,
         key: KeyId,
         chain: ChainId,
+        site: &'static str,
     },
     KeyRevocation {
         robot: usize,
@@ -49,18 +50,18 @@ impl Act {
 #[derive(Clone, Debug, Default)]
 pub struct Disaster {
     pub started_at: i64,
-    /// Events that were acknowledged from this time on can be on those disks alone.
-    pub stranded_since: i64,
     /// Acts that were confirmed from this time on, and requested before `started_at`, can be on those disks alone.
     pub lost_since: i64,
     /// Whether the operator has declared the disks lost, so that the cluster knows whose events it lacks.
     pub is_declared: bool,
-    /// Whether most voters returned to earlier disks in a cluster without an archive. No node can then tell the
-    /// rollback from an outage, until it reaches a witness or a robot that saw the later state.
+    /// Whether two or more voters returned to earlier disks in a cluster without an archive. The other voters can lack a
+    /// committed change, and no node can tell that until it reaches a node, a witness or a robot that saw the change.
     pub is_undetectable: bool,
+    /// Every connected robot has certainly seen the acts that were confirmed before this time.
+    pub observed_until: i64,
     /// When the cluster first listed a gap after `started_at`.
     pub reported_at: Option<i64>,
-    /// When the operator first asked to accept that gap, and so to continue without the lost acts.
+    /// When the operator first restored the cluster or asked to accept a gap, and so to continue without the lost acts.
     pub accepted_at: Option<i64>,
 }
 
@@ -102,13 +103,17 @@ impl Administration {
         self.disasters.iter().filter(move |_| self.repaired_at.is_none_or(|time| asked_at < time))
     }
 
-    /// Returns whether a request at `asked_at` can find a confirmed registry without `act`: after a rollback that no
-    /// node could detect yet, or after the operator has accepted the gap.
-    pub fn can_be_unknown(&self, act: &Act, asked_at: i64) -> bool {
+    /// Returns whether a request at `asked_at`, about the time from `since` on, can find a confirmed registry without
+    /// `act`: after a rollback that no node could detect yet, or after the end of a gap that the operator has accepted.
+    pub fn can_be_unknown(&self, act: &Act, asked_at: i64, since: i64) -> bool {
         self.iter_open_disasters(asked_at).filter(|disaster| disaster.can_lose(act)).any(|disaster| {
-            disaster.accepted_at.is_some()
+            disaster.accepted_at.is_some_and(|time| time <= since)
                 || (disaster.is_undetectable && disaster.reported_at.is_none_or(|time| asked_at < time))
         })
+    }
+
+    pub fn accept_disasters(&mut self, time: i64) {
+        self.disasters.iter_mut().for_each(|disaster| _ = disaster.accepted_at.get_or_insert(time));
     }
 
     pub fn is_revoked(&self, robot: usize) -> bool {
@@ -132,7 +137,7 @@ impl Administration {
             // One of the two acts was made in a history that lacked the other.
             let is_unrelated = |pass: &Act| match pass.requested_at < confirmed_at {
                 true => self.can_be_lost(pass, hold.requested_at),
-                false => self.can_be_unknown(hold, pass.requested_at),
+                false => self.can_be_unknown(hold, pass.requested_at, pass.requested_at),
             };
             window.contains(&time) && !expired_robots.contains(name) && !self.iter_passes().any(is_unrelated)
         })

@@ -119,8 +119,11 @@ impl AnswerCheck<'_> {
         }
     }
 
-    /// Fails if the answer names a span that a healthy cluster must still fill.
+    /// Fails if the answer names a span that a healthy cluster must still fill, or is not witnessed yet.
     pub fn check_finality(&self) -> Result<(), String> {
+        if let Some(error) = &self.listing.witness_error {
+            return Err(format!("P6: the bundle does not verify with the witness: {error}"));
+        }
         let open_span = self.listing.summary.incomplete.iter().find(|span| !self.is_permanent(span));
         open_span.map_or(Ok(()), |span| Err(format!("a robot is still incomplete: {span:?}")))
     }
@@ -153,7 +156,7 @@ impl AnswerCheck<'_> {
         let saved_events = events
             .clone()
             .map(|(_, event)| event)
-            .filter(|event| self.was_saved(event) && !self.truth.can_lack_header(event));
+            .filter(|event| self.was_saved(event) && self.truth.can_show_fork(event));
         if !spans.iter().any(|span| matches!(span.reason, Reason::Fork | Reason::ReplicasUnavailable))
             && self.truth.restored_robots.contains(&robot)
             && !Truth::list_forked_robots(saved_events).is_empty()
@@ -214,6 +217,7 @@ impl AnswerCheck<'_> {
             event.subject.is_some_and(|subject| summary.selected.contains(&format_robot_name(subject)))
                 && accepts_name(&self.question.request.selection.types, event.event_type)
                 && self.was_saved(event)
+                && !self.can_omit_robot(event.robot)
                 && self.truth.is_site_event(event)
                 && !self.truth.can_lack_header(event)
                 && positions[*index].is_none()

@@ -15,8 +15,9 @@ use tokio::task::AbortHandle;
 
 use crate::http::serve_api;
 use crate::machine::Machine;
-use crate::network::{ARCHIVE_HOST, HostId, format_address};
+use crate::network::{ARCHIVE_HOST, HostId, WITNESS_HOST, format_address};
 use crate::objects::DiskObjectStore;
+use crate::witness::SimulatedWitness;
 
 /// Small files and short periods, so that a run of a minute flushes, merges and scrubs many times.
 const NODE_CONFIG: &str = include_str!("node.toml");
@@ -24,16 +25,23 @@ const NODE_CONFIG: &str = include_str!("node.toml");
 /// A node process, which may still be waiting for its state.
 struct Process {
     node: Arc<OnceLock<Arc<Node>>>,
-    /// Starts the node, and then serves its HTTP API.
+    /// Starts the node, and then serves its HTTP API until its history has diverged.
     task: AbortHandle,
+}
+
+/// What a cluster can have outside its nodes.
+#[derive(Clone)]
+pub struct Services {
+    /// The disk of the archive.
+    pub archive: Option<MemoryFileSystem>,
+    pub witness: Option<SimulatedWitness>,
 }
 
 pub struct Server {
     pub machine: Machine,
     /// The contents of the identity file when the last process ended.
     pub identity: NodeIdentity,
-    /// The disk of the archive, if the cluster has one.
-    archive: Option<MemoryFileSystem>,
+    services: Services,
     process: Option<Process>,
     /// Whether the operator keeps the node from starting.
     is_switched_off: bool,
@@ -67,13 +75,15 @@ impl Server {
         // If a fault fails this, it also fails the process.
         let _ = self.machine.disk.create_directories(Path::new("/node"));
         let (platform, mut config) = (self.machine.start_process(), parse_node_config());
-        config.archive.injected_backend = Some(match self.archive.clone() {
+        config.archive.injected_backend = Some(match self.services.archive.clone() {
             Some(disk) => {
                 let link = Some(self.machine.fabric.create_link(self.machine.host, ARCHIVE_HOST));
                 Backend::new_shared(Arc::new(DiskObjectStore { disk, directory: "/archive".into(), link }), "fleet")
             }
             None => open_private_backend(&self.machine.disk),
         });
+        let link = self.machine.fabric.create_link(self.machine.host, WITNESS_HOST);
+        config.injected_attestation_client = self.services.witness.as_ref().map(|witness| witness.create_client(link));
         (platform, config)
     }
 
@@ -87,7 +97,14 @@ impl Server {
         let (started_node, host) = (node.clone(), self.machine.host);
         let task = tokio::spawn(async move {
             match Node::start(platform, config, identity).await {
-                Ok(node) => serve_api(started_node.get_or_init(|| node).clone()).await,
+                Ok(node) => {
+                    let node = started_node.get_or_init(|| node);
+                    tokio::select! {
+                        biased;
+                        () = node.control.wait_for_divergence() => node.shut_down().await,
+                        () = serve_api(node.clone()) => {}
+                    }
+                }
                 Err(error) => tracing::warn!(%error, host, "the node did not start"),
             }
         });
@@ -147,6 +164,15 @@ impl Server {
         self.start();
     }
 
+    /// Restarts the node if it has stopped with a diverged history, as its process does. Returns whether it has.
+    pub fn restart_if_diverged(&mut self) -> bool {
+        let has_diverged = self.process.as_ref().is_some_and(|it| it.task.is_finished() && it.node.get().is_some());
+        if has_diverged {
+            self.restart_if_failed();
+        }
+        has_diverged
+    }
+
     pub fn get_node(&self) -> Option<Arc<Node>> {
         self.process.as_ref()?.node.get().cloned()
     }
@@ -189,7 +215,7 @@ pub async fn start_servers(
     machines: Vec<Machine>,
     identities: Vec<NodeIdentity>,
     state: &ControlState,
-    archive: Option<MemoryFileSystem>,
+    services: &Services,
 ) -> Vec<Server> {
     let mut servers = Vec::new();
     for (mut machine, identity) in machines.into_iter().zip(identities) {
@@ -200,7 +226,7 @@ pub async fn start_servers(
         servers.push(Server {
             machine,
             identity,
-            archive: archive.clone(),
+            services: services.clone(),
             process: None,
             is_switched_off: false,
             is_removal_requested: false,

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::cluster::Server;
 use crate::fleet::SimulatedRobot;
 use crate::machine::NORMAL_DISK_DELAY_MS;
-use crate::network::{ARCHIVE_HOST, Fabric, INVESTIGATOR_HOST};
+use crate::network::{ARCHIVE_HOST, Fabric, INVESTIGATOR_HOST, WITNESS_HOST};
 use crate::truth::START_TIME;
 
 const MONTH_NS: i64 = 30 * 24 * 3600 * 1_000_000_000;
@@ -62,6 +62,7 @@ pub enum Fault {
     RejectingFirewall,
     /// A node reaches neither the archive nor the witness.
     ServiceOutage,
+    WitnessOutage,
 }
 
 impl Fault {
@@ -105,8 +106,11 @@ pub const EXTENDED_FAULTS: [(Fault, &str); 4] = [
     (RobotOverflow, "robot overflows"),
     (RobotShutdown, "robot shutdowns"),
 ];
-pub const RECOVERY_FAULTS: [(Fault, &str); 2] =
-    [(RejectingFirewall, "rejecting firewalls"), (ServiceOutage, "service outages")];
+pub const RECOVERY_FAULTS: [(Fault, &str); 3] = [
+    (RejectingFirewall, "rejecting firewalls"),
+    (ServiceOutage, "service outages"),
+    (WitnessOutage, "witness outages"),
+];
 const HUNG_DISK_DELAY_MS: u64 = 20_000;
 const EIO: i32 = 5;
 
@@ -226,7 +230,10 @@ impl FaultInjector {
                 let peers = (0..world.servers.len()).filter(|peer| *peer != machine.host);
                 peers.for_each(|peer| fabric.set_rejected([machine.host, peer], is_active));
             }
-            ServiceOutage => fabric.set_blocked(machine.host, ARCHIVE_HOST, is_active),
+            ServiceOutage => [ARCHIVE_HOST, WITNESS_HOST]
+                .into_iter()
+                .for_each(|host| fabric.set_blocked(machine.host, host, is_active)),
+            WitnessOutage => fabric.set_silent(WITNESS_HOST, is_active),
             OneWayPartition => fabric.set_blocked(active.server, active.other_server, is_active),
             PairPartition => {
                 fabric.set_blocked(active.server, active.other_server, is_active);

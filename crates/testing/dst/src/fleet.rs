@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_api::nodes::NodeContact;
-use cbb_client::{Enrollment, Event, Lane, Observer, OfflineRobot, Robot, RobotOptions};
+use cbb_client::{Enrollment, Event, Lane, Observer, OfflineRobot, Robot, RobotDirectory, RobotOptions};
 use cbb_control_state::{Command, ControlState, DEFAULT_ROBOT_LOAD};
 use cbb_format::{ChainId, ChainRange, Citation, FleetId, KeyId, Name, Pose, SiteId};
 use cbb_platform::{Clock, FileSystem, MemoryFileSystem, TokioClock};
@@ -88,6 +88,7 @@ impl SimulatedRobot {
         self.complete_enrollment(
             state.fleet.id,
             state.nodes.iter().map(|node| cbb_consensus::get_contact(node)).collect(),
+            &[],
         );
     }
 
@@ -98,11 +99,13 @@ impl SimulatedRobot {
             .expect("the disk has no fault")
     }
 
-    /// Gives the robot the `nodes` of the cluster's reply, so that it can boot.
-    pub fn complete_enrollment(&mut self, fleet: FleetId, nodes: Vec<NodeContact>) {
+    /// Gives the robot the `nodes` and the `position` of the cluster's reply, so that it can boot.
+    pub fn complete_enrollment(&mut self, fleet: FleetId, nodes: Vec<NodeContact>, position: &[u8]) {
         let options =
             RobotOptions { spool_limit_bytes: 16 << 20, max_reconnect_delay_ms: 1000, ..RobotOptions::default() };
         let enrollment = self.prepare_enrollment(fleet);
+        let directory = RobotDirectory::new(&self.machine.start_process(), Path::new(DIRECTORY));
+        directory.initialize_position(position).expect("the disk has no fault");
         enrollment.complete(nodes, options).expect("the disk has no fault");
         (self.is_in_service, self.key) = (true, Some(enrollment.public_key.get_id()));
     }

@@ -49,10 +49,10 @@ fn find_robot(state: &ControlState, id: RobotId) -> Option<usize> {
     get_genesis_name(&state.robots.get(id)?.name).strip_prefix("robot-")?.parse().ok()
 }
 
-/// Two acknowledged events at one position must have a finding. No node can compare an event with a deleted one.
+/// Two acknowledged events at one position must have a finding.
 fn check_fork_findings(node: &Node, truth: &Truth) -> Result<(), String> {
     let state = node.control.get_state();
-    let events = truth.events.iter().filter(|event| event.saved_at.is_some() && !truth.can_lack_header(event));
+    let events = truth.events.iter().filter(|event| truth.can_show_fork(event));
     for robot in Truth::list_forked_robots(events) {
         let mut forks = state.findings.iter().map(|record| &record.finding).filter(|it| it.kind == FindingKind::Fork);
         if !forks.any(|finding| finding.robot.and_then(|id| find_robot(&state, id)) == Some(robot)) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cbb_api::access::CALLER_PATH;
 use cbb_api::query::{Circle, EXPORT_PATH, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, SelectionRequest};
 use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request, Secret};
-use cbb_evidence::{DecodeOptions, Reason, Serial, TrustRoot, verify_bundle};
+use cbb_evidence::{DecodeOptions, Reason, Serial, TrustRoot, VerifyError, verify_bundle};
 use cbb_platform::{Clock, Network, TokioClock};
 use cbb_retrieval::QueryReply;
 use parking_lot::Mutex;
@@ -22,8 +22,8 @@ use crate::fleet::EVENT_TYPES;
 use crate::http::create_client;
 use crate::listing::{Listing, ReadError};
 use crate::site::{SITE, ZONES, draw_point};
-use crate::truth::SharedTruth;
 use crate::truth::format_robot_name;
+use crate::truth::{SharedTruth, Truth};
 
 /// How an answer reaches the investigator.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +65,12 @@ pub enum Defect {
     MissingAuditEntries,
     /// No hold is listed.
     MissingHolds,
+    /// No gap is listed.
+    MissingGaps,
+    /// A gap is listed without a cause.
+    FalseGap,
+    /// No abandoned disk is imported.
+    SkippedImports,
 }
 
 #[derive(Clone, Debug)]
@@ -103,6 +109,25 @@ impl Question {
         }
         question
     }
+}
+
+#[derive(Debug)]
+struct InvalidBundle(VerifyError);
+
+impl std::fmt::Display for InvalidBundle {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "P6: the bundle does not verify: {}", self.0)
+    }
+}
+
+impl std::error::Error for InvalidBundle {}
+
+/// Returns whether `error` is that of a fork of which the log has one branch, and only an abandoned disk can prove it.
+/// Without that branch, no verifier can tell the fork from a rewritten history.
+fn is_stranded_fork(error: &ReadError, truth: &Truth, asked_at: i64) -> bool {
+    let Some(InvalidBundle(VerifyError::LogMismatch(cause))) = error.downcast_ref() else { return false };
+    truth.administration.iter_open_disasters(asked_at).next().is_some()
+        && truth.restored_robots.iter().any(|robot| cause.contains(&format_robot_name(*robot)))
 }
 
 pub enum Reply {
@@ -171,20 +196,29 @@ impl Investigator {
     /// P6: `bundle` verifies, and does not once the byte at `nonce` has changed or the file ends there.
     fn read_bundle(&self, mut bundle: Vec<u8>, nonce: usize) -> Result<Listing, ReadError> {
         let options = DecodeOptions { keep_payloads: true, verify_seals: true };
-        let verify =
-            |bytes: &[u8]| verify_bundle(Bytes::copy_from_slice(bytes), &self.trust_root.lock(), options, &Serial);
+        let mut trust_root = self.trust_root.lock().clone();
+        let verify_with =
+            |bytes: &[u8], root: &TrustRoot| verify_bundle(Bytes::copy_from_slice(bytes), root, options, &Serial);
         let (offset, mask) = (nonce % bundle.len(), 1 << (nonce % 7));
         if matches!(self.defect, Some(Defect::DamagedBundle)) {
             bundle[offset] ^= mask;
         }
-        let verified = verify(&bundle).map_err(|error| format!("P6: the bundle does not verify: {error}"))?;
+        let (mut result, mut witness_error) = (verify_with(&bundle, &trust_root), None);
+        // Faults can keep the latest data from the witness for a while.
+        if let Err(error @ (VerifyError::Unwitnessed { .. } | VerifyError::NotFirst { .. })) = &result {
+            witness_error = Some(error.to_string());
+            (trust_root.log.witnesses, trust_root.log.witness_threshold) = Default::default();
+            result = verify_with(&bundle, &trust_root);
+        }
+        let verified = result.map_err(InvalidBundle)?;
+        let verify = |bytes: &[u8]| verify_with(bytes, &trust_root);
         if !matches!(self.defect, Some(Defect::UncheckedChange)) {
             bundle[offset] ^= mask;
         }
         if verify(&bundle).is_ok() || verify(&bundle[..offset]).is_ok() {
             return Err(format!("P6: the bundle verifies with a change at offset={offset}").into());
         }
-        Listing::from_answer(&verified.answer)
+        Ok(Listing { witness_error, ..Listing::from_answer(&verified.answer)? })
     }
 
     pub fn read_reply(&self, reply: Reply, nonce: usize) -> Result<Listing, ReadError> {
@@ -194,7 +228,7 @@ impl Investigator {
             Reply::Evaluated(answer) => Listing::from_answer(&answer),
         }?;
         listing.summary.merge_namesakes();
-        let (Listing { summary, events }, middle) = (&mut listing, nonce / 2);
+        let (Listing { summary, events, .. }, middle) = (&mut listing, nonce / 2);
         match self.defect {
             Some(Defect::SwappedEvents) if events.len() > 1 => {
                 let index = middle % (events.len() - 1);
@@ -220,7 +254,13 @@ impl Investigator {
                     truth.trace.update(bytes);
                 }
                 truth.count(if matches!(reply, Reply::Bundle(_)) { "bundles" } else { "query results" }, 1);
-                self.read_reply(reply, question.nonce).map_err(|error| error.to_string())
+                match self.read_reply(reply, question.nonce) {
+                    Err(error) if is_stranded_fork(&error, &truth, asked_at) => {
+                        truth.count("bundles with a stranded fork", 1);
+                        return Err(error.to_string());
+                    }
+                    result => result.map_err(|error| error.to_string()),
+                }
             }
             Err(error) if is_caused_by_faults(&error) => {
                 tracing::info!(%error, asked_at, "no answer");

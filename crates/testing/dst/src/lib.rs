@@ -28,6 +28,7 @@ mod run;
 mod simulation;
 mod site;
 mod truth;
+mod witness;
 
 pub use investigator::Defect;
 pub use run::{Outcome, Variant, is_recovery_seed, run_seed, run_variant};

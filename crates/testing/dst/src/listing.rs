@@ -78,6 +78,8 @@ pub struct Listing {
     pub summary: Summary,
     /// In the listed order, without the `cbb.*` entries.
     pub events: Vec<ListedEvent>,
+    /// Why a bundle verifies only without the trust root's witness.
+    pub witness_error: Option<String>,
 }
 
 pub fn parse_time(text: &str) -> Result<i64, ReadError> {
@@ -181,7 +183,11 @@ impl Listing {
                 payload,
             });
         }
-        Ok(Self { summary: serde_json::from_value(serde_json::to_value(answer.get_summary())?)?, events })
+        Ok(Self {
+            summary: serde_json::from_value(serde_json::to_value(answer.get_summary())?)?,
+            events,
+            witness_error: None,
+        })
     }
 
     /// Parses a response in the `jsonl` format.
@@ -202,6 +208,6 @@ impl Listing {
                 });
             }
         }
-        Ok(Self { summary, events })
+        Ok(Self { summary, events, witness_error: None })
     }
 }

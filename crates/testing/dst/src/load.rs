@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::cluster::Server;
 use crate::faults::{Fault, FaultInjector, World};
 use crate::investigator::{Investigator, Question};
 use crate::operator::Operator;
@@ -65,6 +66,8 @@ impl Load {
         let (questions, robot_count) = (&mut self.questions, world.robots.len());
         let now = investigator.true_clock.get_wall_time();
         self.injector.end_faults(world, false);
+        let restart_count = world.servers.iter_mut().map(Server::restart_if_diverged).filter(|it| *it).count();
+        investigator.truth.lock().count("restarts of diverged nodes", restart_count);
         std::iter::from_fn(|| questions.try_join_next()).for_each(|result| drop(result.expect("no check panics")));
         // Few faults would otherwise start within the tens of milliseconds that most answers take.
         let is_answer_pending = !questions.is_empty() && self.last_asked_at.elapsed() <= 5 * STEP;

@@ -26,6 +26,9 @@ pub type HostId = usize;
 pub const INVESTIGATOR_HOST: HostId = 100;
 pub const ADMINISTRATOR_HOST: HostId = 101;
 pub const ARCHIVE_HOST: HostId = 102;
+pub const WITNESS_HOST: HostId = 103;
+/// The machine to which the operator attaches abandoned disks.
+pub const IMPORT_HOST: HostId = 104;
 /// A call over a [`Link`] fails after this time, as an HTTP client's does.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -36,12 +39,15 @@ pub struct Cut {
     pub hosts: BTreeSet<HostId>,
     /// Whether a firewall refuses and resets connections, in place of dropping their packets.
     pub is_rejecting: bool,
-    pub is_archive_reachable: bool,
+    /// Whether both sides reach the archive and the witness.
+    pub are_services_reachable: bool,
 }
 
 impl Cut {
     fn separates(&self, hosts: [HostId; 2]) -> bool {
-        let is_exempt = |host| host == INVESTIGATOR_HOST || (host == ARCHIVE_HOST && self.is_archive_reachable);
+        let is_exempt = |host| {
+            host == INVESTIGATOR_HOST || ([ARCHIVE_HOST, WITNESS_HOST].contains(&host) && self.are_services_reachable)
+        };
         self.hosts.contains(&hosts[0]) != self.hosts.contains(&hosts[1]) && !hosts.into_iter().any(is_exempt)
     }
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use cbb_api::gaps::{GAPS_PATH, GapList};
 use cbb_control_state::Command;
 use cbb_format::FleetId;
 use cbb_platform::{MemoryFileSystem, TokioClock};
@@ -15,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
 use crate::audit::{check_audit_log, fetch_audit_log};
-use crate::cluster::{Server, generate_cluster, start_servers};
+use crate::cluster::{Server, Services, generate_cluster, start_servers};
 use crate::faults::World;
 use crate::fleet::SimulatedRobot;
 use crate::health::{check_health, list_false_findings};
@@ -23,9 +24,10 @@ use crate::http::create_client;
 use crate::investigator::{Defect, Investigator, Question, Route};
 use crate::load::Load;
 use crate::machine::Machine;
-use crate::network::{Fabric, INVESTIGATOR_HOST};
+use crate::network::{Fabric, INVESTIGATOR_HOST, WITNESS_HOST};
 use crate::site::{OTHER_SITE, Reporting, SITE, ZONES, describe_site};
 use crate::truth::{START_TIME, SharedTruth};
+use crate::witness::SimulatedWitness;
 
 const SHUTDOWN_DURATION: Duration = Duration::from_secs(10);
 /// Once faults have ended, the cluster must save everything and restore all copies within this time.
@@ -36,6 +38,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Setup {
     pub has_archive: bool,
+    pub has_witness: bool,
     pub has_other_site: bool,
     /// The number of robots that are not enrolled at the start.
     pub late_robot_count: usize,
@@ -45,7 +48,7 @@ pub struct Simulation {
     pub world: World,
     pub investigator: Investigator,
     pub fleet: FleetId,
-    pub setup: Setup,
+    pub services: Services,
     pub random: StdRng,
 }
 
@@ -76,8 +79,14 @@ impl Simulation {
         let mut robots: Vec<_> = robot_machines.into_iter().enumerate().map(create_robot).collect();
         robots[..first_robot_count].iter_mut().for_each(|robot| robot.enroll_initially(&mut state, site));
         truth.lock().administration.late_robots.extend(first_robot_count..robot_count);
-        let archive = setup.has_archive.then(MemoryFileSystem::default);
-        let servers = start_servers(machines, identities, &state, archive).await;
+        let start_witness = || {
+            let platform = Machine::new(WITNESS_HOST, fabric.clone(), true_clock, &mut random).start_process();
+            SimulatedWitness::start(platform, &mut state)
+        };
+        let (archive, witness) =
+            (setup.has_archive.then(MemoryFileSystem::default), setup.has_witness.then(start_witness));
+        let services = Services { archive, witness };
+        let servers = start_servers(machines, identities, &state, &services).await;
         robots.iter_mut().for_each(SimulatedRobot::boot);
         let network = fabric.start_process(INVESTIGATOR_HOST);
         let client = create_client(&client_config, network.clone());
@@ -85,7 +94,7 @@ impl Simulation {
         let investigator =
             Investigator { client, client_config, network, trust_root, truth, true_clock, robot_count, defect };
         let (world, fleet) = (World { servers, robots, fabric }, state.fleet.id);
-        Self { world, investigator, fleet, setup, random }
+        Self { world, investigator, fleet, services, random }
     }
 
     /// Stops every node, which breaks the reference cycles of its handlers. Returns the fabric, which every process refers to.
@@ -142,7 +151,7 @@ impl Simulation {
         }
     }
 
-    /// Checks what the healthy cluster says of the run: its findings and its audit log.
+    /// Checks what the healthy cluster says of the run: its findings, its gaps and its audit log.
     pub async fn check_records(&mut self) {
         let false_findings = list_false_findings(&self.world, &self.investigator.truth.lock());
         false_findings.into_iter().for_each(|violation| self.report_violation(violation));
@@ -150,6 +159,12 @@ impl Simulation {
             return;
         }
         let client = self.investigator.client.with_single_endpoint(self.get_first_member());
+        let fetch_gaps = async |_: &Self| client.get_json::<GapList>(GAPS_PATH).await.map_err(|it| it.to_string());
+        let Some(GapList { gaps }) = self.wait_until(fetch_gaps).await else { return };
+        let has_gap = !gaps.is_empty() || matches!(self.investigator.defect, Some(Defect::FalseGap));
+        if has_gap && self.investigator.truth.lock().administration.disasters.iter().all(|it| it.is_declared) {
+            self.report_violation(format!("gap: no control state was lost, and the cluster reports {gaps:?}"));
+        }
         let Some(mut list) = self.wait_until(async |_| fetch_audit_log(&client).await).await else { return };
         if matches!(self.investigator.defect, Some(Defect::MissingAuditEntries)) {
             list.entries.retain(|entry| entry.action != "export");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use cbb_format::{ChainId, ChainRange, Hash, NANOSECONDS_PER_SECOND, Token};
 use parking_lot::Mutex;
 
-use crate::administration::Administration;
+use crate::administration::{ActKind, Administration};
 use crate::site::Location;
 
 /// The true time at which each run starts.
@@ -111,9 +111,19 @@ impl Truth {
     }
 
     /// Returns whether every copy of the acknowledged `event` can be on disks that a request at `asked_at` does not read.
+    /// That holds for events of any age, since a shard can have moved to those disks.
     pub fn is_stranded(&self, event: &TrueEvent, asked_at: i64) -> bool {
-        let mut disasters = self.administration.iter_open_disasters(asked_at);
-        event.saved_at.is_some_and(|time| disasters.any(|disaster| time >= disaster.stranded_since))
+        event.saved_at.is_some() && self.administration.iter_open_disasters(asked_at).next().is_some()
+    }
+
+    /// Returns whether the cluster can compare `event` with another at its position. A deleted event has no hash, and a
+    /// revoked key forks nothing.
+    pub fn can_show_fork(&self, event: &TrueEvent) -> bool {
+        let is_revoked = self.administration.acts.iter().any(|act| {
+            matches!(act.kind, ActKind::KeyRevocation { robot, .. } if robot == event.robot)
+                && event.saved_at > Some(act.requested_at - CLUSTER_TIME_ERROR_NS)
+        });
+        event.saved_at.is_some() && !self.can_lack_header(event) && !is_revoked
     }
 
     /// Returns whether `robot` has left a history behind, whose end it never uploaded.

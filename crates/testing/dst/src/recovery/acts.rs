@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cbb_api::access::{CreateApiToken, CreatedTokens, REVOKE_TOKEN_PATH, RevokeToken, Role, TOKENS_PATH, TokenInfo};
+use cbb_api::gaps::UNARCHIVED_HEADER;
 use cbb_api::history::{
     ChangeRetention, CreateHold, CreatedHold, HOLDS_PATH, JobKind, RETENTION_PATH, RetentionPolicy,
 };
@@ -37,6 +38,8 @@ const PASS_TIMEOUT: Duration = Duration::from_secs(15);
 const LATE_PASS_NS: i64 = 15 * NANOSECONDS_PER_SECOND;
 /// Covers the rounding of ages, and the error of the nodes' clocks.
 const EXPIRY_MARGIN_NS: i64 = NANOSECONDS_PER_SECOND;
+/// An event ages with its block, which has up to `max_log_age_ms` of later records.
+const BLOCK_NS: i64 = 2 * NANOSECONDS_PER_SECOND;
 /// The clocks of a new cluster agree within this time.
 const CLOCK_AGREEMENT_NS: i64 = 2 * NANOSECONDS_PER_SECOND;
 /// A node needs this long to connect to a peer again.
@@ -63,7 +66,7 @@ impl Driver<'_> {
         self.lock_truth().administration.acts.push(Act { kind, requested_at, confirmed_at: None });
         let send = async {
             let mut response = client.send_request(&request).await?;
-            let is_confirmed = true;
+            let is_confirmed = !response.headers().contains_key(UNARCHIVED_HEADER);
             Ok::<_, ApiError>((is_confirmed, response.read_to_end().await?))
         };
         let result = self.run_load_during(REQUEST_TIMEOUT, send).await?;
@@ -108,7 +111,7 @@ impl Driver<'_> {
         while Instant::now() < end && !self.simulation.has_violation() {
             let delay = self.draw_duration(0..1500);
             self.run_load(delay).await;
-            self.list_gaps().await;
+            self.list_open_gaps().await;
             let is_made = match self.simulation.random.random_range(0..12) {
                 0 | 1 => self.enroll_new_robot().await,
                 2..5 => self.enroll_lost_robot().await,
@@ -124,7 +127,7 @@ impl Driver<'_> {
     }
 
     /// Enrols the directory of `robot` at `site`, and boots the robot if that succeeds.
-    pub async fn enroll_robot(&mut self, robot: usize, site: &str) -> Option<()> {
+    pub async fn enroll_robot(&mut self, robot: usize, site: &'static str) -> Option<()> {
         let (fleet, name) = (self.simulation.fleet, format_robot_name(robot));
         let enrollment = self.simulation.world.robots[robot].prepare_enrollment(fleet);
         let (public_key, chain) = (enrollment.public_key, enrollment.chain);
@@ -134,10 +137,11 @@ impl Driver<'_> {
         // Until the robot boots, nothing of its directory is uploaded.
         let had_one_history = self.lock_truth().administration.replaced_robots.insert(robot);
         let (kind, audit) =
-            (ActKind::Enrollment { robot, key: public_key.get_id(), chain }, ("robot.enroll", chain.to_string()));
+            (ActKind::Enrollment { robot, key: public_key.get_id(), chain, site }, ("robot.enroll", chain.to_string()));
         let mut reply: EnrolledRobots = self.request_act(kind, audit, (ROBOTS_PATH, &request)).await?;
         let world = &mut self.simulation.world;
-        world.robots[robot].complete_enrollment(fleet, reply.robots.pop()?.nodes);
+        let enrolled = reply.robots.pop()?;
+        world.robots[robot].complete_enrollment(fleet, enrolled.nodes.clone(), &enrolled.decode_position());
         self.load.injector.renew_image(world, robot);
         world.robots[robot].boot();
         if had_one_history {
@@ -305,7 +309,8 @@ impl Driver<'_> {
             let has_hold = administration.acts.iter().any(|act| matches!(act.kind, ActKind::Hold { .. }));
             if is_complete && !has_hold && administration.disasters.is_empty() {
                 // An event that arrives while no two clocks agree ages from the next pass.
-                let (latest, first_fault_at) = (requested_at - max_age_ns - EXPIRY_MARGIN_NS, self.load.first_fault_at);
+                let (latest, first_fault_at) =
+                    (requested_at - max_age_ns - EXPIRY_MARGIN_NS - BLOCK_NS, self.load.first_fault_at);
                 let earlier_passes = administration.iter_passes().filter(|pass| pass.is_confirmed_before(latest));
                 let dated_until = earlier_passes.map(|pass| pass.requested_at).max().unwrap_or(i64::MIN);
                 let due_events = truth.events.iter().enumerate().filter(|(_, event)| {

@@ -18,10 +18,13 @@ use super::driver::Driver;
 use crate::administration::Disaster;
 use crate::cluster::{MachineImage, format_node_name};
 use crate::network::Cut;
-use crate::truth::{START_TIME, format_robot_name};
+use crate::truth::format_robot_name;
 
 /// The operator repeats a change of the membership for this long.
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A connected robot has stored the position of an act after this time.
+const POSITION_DELAY_NS: i64 = 3 * cbb_format::NANOSECONDS_PER_SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scenario {
@@ -61,8 +64,8 @@ impl Driver<'_> {
         nodes
     }
 
-    fn record_disaster(&self, stranded_since: i64, lost_since: i64, change: impl FnOnce(&mut Disaster)) {
-        let mut disaster = Disaster { started_at: self.get_time(), stranded_since, lost_since, ..Disaster::default() };
+    fn record_disaster(&self, lost_since: i64, change: impl FnOnce(&mut Disaster)) {
+        let mut disaster = Disaster { started_at: self.get_time(), lost_since, ..Disaster::default() };
         change(&mut disaster);
         tracing::info!(?disaster);
         let mut truth = self.lock_truth();
@@ -79,12 +82,15 @@ impl Driver<'_> {
         image
     }
 
-    /// Returns whether `nodes` are most of the voters in the view of any running node.
-    fn has_voter_majority(&self, nodes: &[usize]) -> bool {
-        self.simulation.world.servers.iter().filter_map(|server| server.get_node()).any(|node| {
+    /// Returns the greatest number of `nodes` among the voters in any node's view, and whether those are a majority.
+    fn count_voters(&self, nodes: &[usize]) -> (usize, bool) {
+        let running_nodes = self.simulation.world.servers.iter().filter_map(|server| server.get_node());
+        let counts = running_nodes.map(|node| {
             let voters = node.control.get_status().voters;
-            2 * voters.iter().filter(|id| nodes.contains(&(id.0 as usize - 1))).count() > voters.len()
-        })
+            let count = voters.iter().filter(|id| nodes.contains(&(id.0 as usize - 1))).count();
+            (count, 2 * count > voters.len())
+        });
+        counts.max().unwrap_or((nodes.len(), true))
     }
 
     /// Puts each of `images` on its node, and returns what those nodes had. The nodes stay switched off.
@@ -93,10 +99,14 @@ impl Driver<'_> {
         let is_whole_cluster = nodes.len() == self.simulation.world.servers.len();
         // One old disk is an ordinary fault.
         if nodes.len() > 1 {
-            let has_majority = is_whole_cluster || self.has_voter_majority(&nodes);
-            let is_undetectable = has_majority && !self.simulation.setup.has_archive;
-            // A move in the lost period can have left an earlier event only on the disks of `nodes`.
-            self.record_disaster(START_TIME, lost_since, |disaster| disaster.is_undetectable = is_undetectable);
+            let (voter_count, has_majority) = self.count_voters(&nodes);
+            let is_undetectable = voter_count > 1 && self.simulation.services.archive.is_none();
+            let is_first = self.lock_truth().administration.disasters.is_empty();
+            let quiet_until = self.load.first_fault_at.min(self.get_time());
+            let observed_until = if is_first { quiet_until - POSITION_DELAY_NS } else { i64::MIN };
+            self.record_disaster(lost_since, |it| {
+                (it.is_undetectable, it.observed_until) = (is_undetectable, observed_until)
+            });
             self.count(match (is_whole_cluster, has_majority) {
                 (true, _) => "rollbacks of all nodes",
                 (false, true) => "rollbacks of a majority",
@@ -158,14 +168,17 @@ impl Driver<'_> {
                 nodes.iter().for_each(|node| self.get_server(*node).switch_on());
                 self.count("returns to the current disks");
             }
-            1 => {
-                let backup_time = self.get_time();
-                let Some(backup) = self.take_backup().await else { return };
-                self.restore_cluster(&backup, backup_time, &[], &[]).await;
-            }
+            1 => _ = self.restore_in_place().await,
             _ => return,
         }
         self.administer(2000..6000).await;
+    }
+
+    /// Takes a backup, and restores it on the same disks.
+    pub async fn restore_in_place(&mut self) -> Option<()> {
+        let (backup_time, backup) = (self.get_time(), self.take_backup().await?);
+        self.restore_cluster(&backup, backup_time, &[], &[]).await;
+        Some(())
     }
 
     async fn take_backup(&mut self) -> Option<bytes::Bytes> {
@@ -218,7 +231,9 @@ impl Driver<'_> {
         late_nodes: &[usize],
     ) {
         tracing::info!(?replaced_nodes, ?late_nodes, "the operator restores the cluster");
-        self.record_disaster(START_TIME, backup_time, |_| ());
+        self.record_disaster(backup_time, |_| ());
+        self.restored_at = self.get_time();
+        self.lock_truth().administration.accept_disasters(self.restored_at);
         self.simulation.world.servers.iter_mut().for_each(|server| server.switch_off());
         let fault_probability = self.suspend_faults();
         replaced_nodes.iter().for_each(|node| self.replace_machine(*node));
@@ -253,7 +268,10 @@ impl Driver<'_> {
         match self.run_load_during(MEMBERSHIP_TIMEOUT, restore).await {
             Some(Ok((identity, state))) => {
                 self.get_server(node).identity = identity;
-                state.inspect(|state| *self.simulation.investigator.trust_root.lock() = build_trust_root(state));
+                if let Some(state) = state {
+                    *self.simulation.investigator.trust_root.lock() = build_trust_root(&state);
+                    self.simulation.services.witness.iter().for_each(|witness| witness.restart(&state));
+                }
             }
             result => self.simulation.report_violation(format!("restore: {:?}", result.and_then(Result::err))),
         }
@@ -295,13 +313,13 @@ impl Driver<'_> {
         tracing::info!(?nodes, ?robots, "these indexes are cut off");
         let robot_hosts = robots.iter().map(|robot| self.simulation.world.robots[*robot].machine.host);
         let hosts = BTreeSet::from_iter(nodes.iter().copied().chain(robot_hosts));
-        let cut = Cut { hosts, is_rejecting: self.draw_chance(0.5), is_archive_reachable: self.draw_chance(0.3) };
+        let cut = Cut { hosts, is_rejecting: self.draw_chance(0.5), are_services_reachable: self.draw_chance(0.3) };
         self.simulation.world.fabric.set_cut(cut);
         self.count("cut-off warehouses");
         self.administer(1000..5000).await;
         // One lost node is an ordinary fault.
         if nodes.len() > 1 {
-            self.record_disaster(START_TIME, i64::MAX, |disaster| disaster.is_declared = true);
+            self.record_disaster(i64::MAX, |disaster| disaster.is_declared = true);
         }
         let mut can_remove = self.simulation.world.servers.len() - nodes.len() >= 3 && self.draw_chance(0.8);
         for &node in &nodes {
@@ -322,7 +340,6 @@ impl Driver<'_> {
             let event_count = events.count();
             truth.count("acknowledgements by removed nodes", event_count);
         }
-        // The control state of a warehouse with most voters is the only current one, so the operator needs its machines.
         if can_remove && self.draw_chance(0.5) {
             nodes.iter().for_each(|node| drop(self.abandon_disk(*node)));
             self.has_lost_contacts = true;

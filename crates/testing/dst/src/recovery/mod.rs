@@ -5,6 +5,8 @@
 mod acts;
 mod disasters;
 mod driver;
+mod gaps;
+mod lost_acts;
 mod repair;
 
 use cbb_platform::Clock;
@@ -21,14 +23,23 @@ const LATE_ROBOT_COUNT: usize = 3;
 /// Returns the setup of the recovery run of `seed`.
 pub fn draw_setup(seed: u64) -> Setup {
     let mut random = StdRng::seed_from_u64(!seed);
-    Setup { has_archive: random.random(), has_other_site: true, late_robot_count: LATE_ROBOT_COUNT }
+    Setup {
+        has_archive: random.random(),
+        has_witness: random.random_bool(0.4),
+        has_other_site: true,
+        late_robot_count: LATE_ROBOT_COUNT,
+    }
 }
 
 pub async fn run_recovery(simulation: &mut Simulation) {
     let scenario = Scenario::draw(&mut simulation.random);
     tracing::info!(?scenario, node_count = simulation.world.servers.len());
     let mut driver = Driver::new(simulation, scenario == Scenario::NoDisaster);
-    driver.count(if driver.simulation.setup.has_archive { "runs with an archive" } else { "runs without an archive" });
+    driver.count(if driver.simulation.services.archive.is_some() {
+        "runs with an archive"
+    } else {
+        "runs without an archive"
+    });
     driver.prepare_acts().await;
     driver.run_scenario(scenario).await;
     driver.repair_cluster().await;

@@ -1,44 +1,47 @@
 //! The end of a recovery run: the operator imports every abandoned disk, and then nothing may be missing.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use cbb_api::history::{HOLDS_PATH, HoldList};
 use cbb_api::operations::{NODES_PATH, NodeList};
-use cbb_api::robots::{ROBOTS_PATH, RobotList};
-use cbb_api::window::format_time;
-use cbb_api::{ApiError, Client, Request};
-use cbb_platform::Clock;
+use cbb_api::{Client, Request};
+use cbb_format::FindingKind;
+use cbb_platform::{Clock, MemoryFileSystem};
+use cbb_server::import::{ImportError, import_directory};
 use rand::seq::SliceRandom;
 
 use super::driver::Driver;
-use crate::administration::{Act, ActKind};
+use super::lost_acts::list_lost_acts;
 use crate::checks::describe_event;
-use crate::cluster::format_node_name;
+use crate::cluster::{format_node_name, open_private_backend, parse_node_config};
 use crate::health::check_nodes;
 use crate::investigator::{Defect, Question, Route};
-use crate::listing::get_genesis_name;
-use crate::simulation::Simulation;
+use crate::machine::Machine;
+use crate::network::IMPORT_HOST;
+use crate::simulation::{RECOVERY_TIMEOUT, Simulation};
 use crate::site::{OTHER_SITE, SITE};
-use crate::truth::{START_TIME, format_robot_name};
+use crate::truth::START_TIME;
+
+/// A healthy cluster has asked its witness within this time.
+const WITNESS_DELAY: Duration = Duration::from_secs(8);
 
 impl Driver<'_> {
-    pub async fn list_gaps(&mut self) {}
-
-    pub async fn accept_gaps(&mut self) {}
-
     /// Ends the faults, checks that no confirmed act is silently lost, and imports every abandoned disk.
     pub async fn repair_cluster(&mut self) {
         self.suspend_faults();
         self.load.question_probability /= 2.0;
         self.run_load_until(Self::note_removals).await;
         self.run_load_until(async |driver| driver.check_lost_acts().await).await;
-        let mut disks = std::mem::take(&mut self.abandoned_disks);
+        let (mut disks, defect) = (std::mem::take(&mut self.abandoned_disks), self.simulation.investigator.defect);
         disks.shuffle(&mut self.simulation.random);
-        for disk in disks {
-            drop(disk);
+        for disk in disks.iter().filter(|_| !matches!(defect, Some(Defect::SkippedImports))) {
+            self.run_load_until(async |driver| driver.import_disk(disk).await).await;
         }
         self.run_load_until(async |driver| check_nodes(&driver.simulation.world).map(drop)).await;
-        self.accept_gaps().await;
+        if self.simulation.services.witness.is_some() && !disks.is_empty() {
+            self.run_load(WITNESS_DELAY).await;
+        }
+        self.run_load_until(Self::end_gaps).await;
         if self.has_lost_contacts {
             self.run_load_until(Self::renew_contacts).await;
         }
@@ -56,14 +59,35 @@ impl Driver<'_> {
         Ok(())
     }
 
-    /// Every confirmed act is in force on each member, or that member reports a gap with the act.
-    async fn check_lost_acts(&mut self) -> Result<(), String> {
-        let now = self.get_time();
-        let lost_acts = list_lost_acts(self.simulation, &self.client).await?;
-        let administration = &self.lock_truth().administration;
-        let unreported = lost_acts.iter().find(|(_, act)| !administration.can_be_unknown(act, now));
-        unreported
-            .map_or(Ok(()), |(node, act)| Err(format!("gap: node {} lacks {act:?}, and reports no gap", node + 1)))
+    async fn import_disk(&mut self, disk: &MemoryFileSystem) -> Result<(), String> {
+        let (client, Simulation { world, investigator, random, .. }) = (self.choose_client(), &mut *self.simulation);
+        let mut machine = Machine::new(IMPORT_HOST, world.fabric.clone(), investigator.true_clock, random);
+        machine.disk = disk.clone();
+        let (platform, directory) = (machine.start_process(), parse_node_config().data_directory);
+        let import = import_directory(&platform, &directory, open_private_backend(disk), &client, |_| ());
+        match self.run_load_during(RECOVERY_TIMEOUT, import).await.ok_or("an import does not end")? {
+            Ok(report) => {
+                tracing::info!(report.saved_entries, report.known_entries, ?report.omissions, "imported a disk");
+                self.lock_truth().count("imported entries", report.saved_entries as usize);
+                self.count("imports");
+                Ok(())
+            }
+            Err(ImportError::NoNodeDirectory { .. }) => Ok(()),
+            Err(error) => Err(format!("an import fails: {error}")),
+        }
+    }
+
+    /// Fails while a gap is open. A log that the witness refuses can only be replaced, which a restore does.
+    async fn end_gaps(&mut self) -> Result<(), String> {
+        let state = check_nodes(&self.simulation.world)?[0].control.get_state();
+        let restored_at = self.restored_at;
+        let mut findings = state.findings.iter().map(|record| &record.finding);
+        if findings.any(|finding| finding.kind == FindingKind::WitnessRefusal && finding.reported_at > restored_at) {
+            self.restore_in_place().await;
+            return Err("the witness refuses the log".into());
+        }
+        let gaps = self.list_open_gaps().await.ok_or("no node lists the gaps")?;
+        gaps.first().map_or(Ok(()), |gap| Err(format!("every disk is imported, and {gap:?} is open")))
     }
 
     /// Gives each robot that reaches no node the members' addresses and keys, as the operator does in `robot.toml`.
@@ -72,47 +96,12 @@ impl Driver<'_> {
         let (fleet, world) = (self.simulation.fleet, &mut self.simulation.world);
         let is_connected = |robot: &cbb_client::Robot| robot.get_status().is_connected;
         for robot in world.robots.iter_mut().filter(|it| it.running.as_ref().is_some_and(|it| !is_connected(it))) {
-            robot.complete_enrollment(fleet, cbb_server::identity::list_seeds(&state));
+            robot.complete_enrollment(fleet, cbb_server::identity::list_seeds(&state), &[]);
             robot.boot();
             self.simulation.investigator.truth.lock().count("renewed contacts", 1);
         }
         Ok(())
     }
-}
-
-/// Returns each confirmed act that is not in force on a member, with the index of that member.
-async fn list_lost_acts(simulation: &Simulation, client: &Client) -> Result<Vec<(usize, Act)>, String> {
-    let acts = simulation.investigator.truth.lock().administration.acts.clone();
-    let mut lost_acts = Vec::new();
-    for node in simulation.world.iter_members().map(|server| server.machine.host) {
-        let client = client.with_single_endpoint(node);
-        let describe_error = |error: ApiError| format!("node {} does not list its registry: {error}", node + 1);
-        let robots = client.get_json::<RobotList>(ROBOTS_PATH).await.map_err(describe_error)?.robots;
-        let mut holds = client.get_json::<HoldList>(HOLDS_PATH).await.map_err(describe_error)?.holds;
-        if matches!(simulation.investigator.defect, Some(Defect::MissingHolds)) {
-            holds.clear();
-        }
-        for act in acts.iter().filter(|act| act.confirmed_at.is_some()) {
-            let list_keys = |robot: usize| {
-                let name = format_robot_name(robot);
-                robots.iter().filter(move |it| get_genesis_name(&it.name) == name).flat_map(|it| &it.keys)
-            };
-            let is_in_force = match &act.kind {
-                ActKind::Enrollment { robot, key, .. } => list_keys(*robot).any(|it| it.id == *key),
-                ActKind::KeyRevocation { robot, key, .. } => {
-                    list_keys(*robot).any(|it| it.id == *key && it.revoked_at.is_some())
-                }
-                ActKind::TokenRevocation { token, .. } => !simulation.investigator.is_token_accepted(token, node).await,
-                ActKind::Hold { window, .. } => holds.iter().any(|hold| {
-                    let expected = [window.start(), window.end()].map(|time| format_time(*time));
-                    [&hold.selection.from, &hold.selection.to] == expected.each_ref() && hold.released_at.is_none()
-                }),
-                ActKind::RetentionPass => true,
-            };
-            lost_acts.extend((!is_in_force).then(|| (node, act.clone())));
-        }
-    }
-    Ok(lost_acts)
 }
 
 /// Every acknowledged event up to `end_time` is in an export of one of the sites, unless retention has deleted it.
@@ -124,6 +113,9 @@ async fn check_served_events(simulation: &Simulation, end_time: i64) -> Result<(
         let reply =
             investigator.fetch_reply(&question).await.map_err(|error| format!("no export of {site}: {error}"))?;
         let listing = investigator.read_reply(reply, question.nonce).map_err(|error| error.to_string())?;
+        if let Some(error) = listing.witness_error {
+            return Err(format!("P6: the bundle of {site} does not verify with the witness: {error}"));
+        }
         hashes.extend(listing.events.iter().map(|event| event.hash));
     }
     let mut truth = investigator.truth.lock();
@@ -131,6 +123,7 @@ async fn check_served_events(simulation: &Simulation, end_time: i64) -> Result<(
     if let Some(event) = owed_events.find(|event| !hashes.contains(&event.token.hash)) {
         return Err(format!("P1: the acknowledged {} is not served after the imports", describe_event(event)));
     }
+    truth.count("witnessed final exports", usize::from(simulation.services.witness.is_some()));
     let expired_count = truth.administration.expired_events.len();
     truth.count("events that must stay expired", expired_count);
     let held_count = truth
