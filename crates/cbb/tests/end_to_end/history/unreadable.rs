@@ -143,6 +143,13 @@ async fn expired_window_lists_no_entry_of_a_later_fork_after_a_crash() {
         (found["events"][0]["sequence"].as_u64() > start_sequence).then_some(())
     })
     .await;
+    // A crash before the run's first watermark would leave the whole downtime unsettled.
+    let (start, end) = (get_shifted_time(39), get_shifted_time(40));
+    crate::harness::wait_until("the run has a watermark", async || {
+        let answer = run_query(&cluster, &format!("--site plant --from {start} --to {end}")).await;
+        list_reasons(&answer).is_empty().then_some(())
+    })
+    .await;
     // The last common record has no anchor, and both branches start with another boot.
     for _ in 0..3 {
         agent.save_event(json!({"type": "drive"})).await;

@@ -164,6 +164,16 @@ impl DecodedRobot {
         if is_changed {
             self.relink(header)?;
         }
+        self.align_receipts(header, leaves)
+    }
+
+    /// Raises each receipt that is earlier than `leaves` allow. That depends on the time basis of the receipt's entry,
+    /// so this must follow each change of the loaded entries.
+    pub(super) fn align_receipts(
+        &mut self,
+        header: &EvidenceHeader,
+        leaves: &[RangeLeaf],
+    ) -> Result<(), EvidenceError> {
         // A raised receipt can change the time basis of an entry, and with it the earliest allowed receipt.
         while self.raise_receipts(leaves) {
             self.relink(header)?;

@@ -36,7 +36,7 @@ impl DecodedRobot {
             let flags =
                 self.flag_omissions(leaves, |branch, index| expired.iter().any(|it| contains(it, branch, index)));
             let defects = self.list_omission_defects(&flags, Reason::Expired);
-            *self = self.omit_entries(header, &flags, defects)?;
+            *self = self.omit_entries(header, leaves, &flags, defects)?;
         }
         Ok(kept)
     }
@@ -89,6 +89,7 @@ impl DecodedRobot {
     pub(super) fn omit_entries(
         &self,
         header: &EvidenceHeader,
+        leaves: &[RangeLeaf],
         flags: &OmissionFlags,
         defects: Vec<DefectRecord>,
     ) -> Result<Self, EvidenceError> {
@@ -107,6 +108,7 @@ impl DecodedRobot {
         (reduced.segments, reduced.untrimmed) = Default::default();
         reduced.add_defects(defects);
         reduced.add_segments(header, segments)?;
+        reduced.align_receipts(header, leaves)?;
         Ok(reduced)
     }
 }

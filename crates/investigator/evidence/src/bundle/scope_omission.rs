@@ -58,20 +58,20 @@ impl DecodedRobot {
         if flags.iter().flatten().all(|is_omitted| !is_omitted) {
             return Ok(Vec::new());
         }
-        let mut reduced = self.omit_entries(header, &flags, Vec::new())?;
+        let mut reduced = self.omit_entries(header, leaves, &flags, Vec::new())?;
         // A removed entry can have declared a loss in the window, which only a hole can then state.
         if let Some(start) =
             self.list_missing_spans().iter().filter(|it| !reduced.names_span(it)).map(|it| it.from).min()
         {
             let is_later = |branch: &Branch, index: usize| branch.timeline.times[index].interval.latest >= start;
             flags = self.flag_omissions(leaves, |branch, index| is_private(branch, index) || is_later(branch, index));
-            reduced = self.omit_entries(header, &flags, Vec::new())?;
+            reduced = self.omit_entries(header, leaves, &flags, Vec::new())?;
         }
         let defects = self.list_omission_defects(&flags, Reason::OtherSite);
         let describe_spans =
             |robot: &Self| Vec::from_iter(robot.list_missing_spans().iter().map(|it| (it.reason, it.from, it.to)));
         if describe_spans(&reduced) != describe_spans(self) {
-            reduced = self.omit_entries(header, &flags, defects.clone())?;
+            reduced = self.omit_entries(header, leaves, &flags, defects.clone())?;
         }
         reduced.state_removed_losses(self, header.selection.window());
         reduced.findings.extend(self.describe_omitted_retained(scope, &flags));
