@@ -2543,7 +2543,8 @@ def find_retained_entries(robot: Robot, header: Header) -> list[Entry]:
         producer = entry.source.partition("mcap_times=")[0]
         command, separator, rest = producer.rpartition(" instance=")
         is_numbered = header.version >= 4 and separator and re.match("[0-9]+ uid=", rest)
-        return command + rest.lstrip("0123456789") if is_numbered else producer
+        has_digest = re.search(r" command=[0-9a-f]{8}\Z", command)
+        return command + rest.lstrip("0123456789") if is_numbered and has_digest else producer
 
     def list_latest(entries: Iterable[Entry]) -> Iterable[Entry]:
         return {(entry.type, get_producer(entry)): entry for entry in entries}.values()

@@ -14,13 +14,16 @@ use crate::{BundleVersion, DecodedRobot, EvidenceHeader, FindingRecord};
 /// The most types that one finding names.
 const MAX_NAMED_TYPES: usize = 8;
 
-/// Returns the text before and the text after ` instance=N` in `producer`, if a user id follows that.
+/// Returns the text before and the text after ` instance=N` in `producer`, if that is an earlier agent's default source.
 ///
 /// Earlier agents numbered the processes of one command, and could give a restarted process another number.
 fn split_at_instance(producer: &str) -> Option<(&str, &str)> {
     let (command, rest) = producer.rsplit_once(" instance=")?;
     let user = rest.trim_start_matches(|character: char| character.is_ascii_digit());
-    (user.len() < rest.len() && user.starts_with(" uid=")).then_some((command, user))
+    // A producer can put `instance=N` in a source of its own choice, which has no digest of the command.
+    let digest = command.rsplit_once(" command=")?.1;
+    let has_digest = digest.len() == 8 && digest.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+    (has_digest && user.len() < rest.len() && user.starts_with(" uid=")).then_some((command, user))
 }
 
 /// Returns the part of `source` that identifies the producer of a retained entry.

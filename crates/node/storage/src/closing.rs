@@ -54,7 +54,8 @@ impl StreamIndex<'_> {
             && let Some(block) = self.find_first_block(SequenceRange::new(sequence, u64::MAX), |_| true)?
         {
             let records = splits_blocks.then(|| self.split_block(&block)).flatten();
-            records.unwrap_or_else(|| vec![Summary::clone(&block)]).into_iter().for_each(|it| search.add_summary(it));
+            // The block is ignored if its records have reached its end.
+            records.into_iter().flatten().chain([Summary::clone(&block)]).for_each(|it| search.add_summary(it));
         }
         Ok(search.finish())
     }

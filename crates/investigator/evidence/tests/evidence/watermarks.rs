@@ -255,9 +255,10 @@ pub fn record_limits(name: &str, sources: &[&str]) -> Robot {
 #[test]
 fn instance_number_does_not_keep_a_replaced_value_in_force() {
     for (sources, listed_count, finding_count) in [
-        (["app instance=1 uid=0", "app instance=2 uid=0"], 1, 1),
-        (["app instance=1 uid=0", "app uid=0"], 1, 0),
-        (["app instance=1 uid=0", "app instance=1 uid=1"], 2, 0),
+        (["app command=0123abcd instance=1 uid=0", "app command=0123abcd instance=2 uid=0"], 1, 1),
+        (["app command=0123abcd instance=1 uid=0", "app command=0123abcd uid=0"], 1, 0),
+        (["app command=0123abcd instance=1 uid=0", "app command=0123abcd instance=1 uid=1"], 2, 0),
+        (["node=/map uid=0", "node=/map instance=2 uid=0"], 2, 0),
     ] {
         let answer = query(&[record_limits("cart", &sources)], select(10_000, 14_000));
         let counts = (answer.get_summary().context_count, answer.get_summary().findings.len());

@@ -32,7 +32,7 @@ fn record_fleet() -> Vec<Robot> {
         crashed,
         delayed,
         earlier_agent,
-        record_limits("instances", &["app instance=1 uid=0", "app instance=2 uid=0"]),
+        record_limits("instances", &["app command=0123abcd instance=1 uid=0", "app command=0123abcd instance=2 uid=0"]),
         record_steady_robot("lagging", 14_500),
         record_late_frame("late", "camera"),
         resumed,
