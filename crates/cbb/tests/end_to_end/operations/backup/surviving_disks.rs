@@ -59,8 +59,16 @@ async fn surviving_disk_returns_the_robots_holds_and_log_keys_since_the_backup()
         cluster.run("verify earlier.cbb --trust-root root.json").await.assert_success();
         cluster.run(&enrolment).await.assert_success();
         run_agent(&cluster, robot, "", "").await.assert_success();
-        assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+        assert_only_restore_gaps(&cluster).await;
     }
+}
+
+/// Asserts that each finding is the gap of a restore. One disk cannot show that the others had nothing later.
+pub(super) async fn assert_only_restore_gaps(cluster: &TestCluster) {
+    let findings = cluster.run("findings --format json").await.parse_json();
+    let details = list_field(&findings["findings"], "detail");
+    let is_restore_gap = |detail: &&str| detail.contains("restored without its latest control state");
+    assert!(!details.is_empty() && details.iter().all(is_restore_gap), "{details:?}");
 }
 
 #[tokio::test]
