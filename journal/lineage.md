@@ -33,6 +33,8 @@ With an archive the cluster refused to acknowledge, after a start delay of 5 s, 
 Replaying version 2 logs from different snapshots must give equal states, so the first era overwrites whatever earlier commands tracked.
 
 The transparency log shows which segments were logged. A restore that resumes it without them now reports their loss, which needed the robot before.
+The first rule compared times, and reported a loss after a complete recovery: a recovered tree had its own time, 250 ms before its round's.
+It now compares log positions, and allows 1.5 s where only a time is known.
 
 **Tests.** `control_state/lineage.rs` (with a property test over random rollbacks), `consensus/rollback.rs`, and the end-to-end tests
 `history/archived_state/gaps.rs` and `history/diverged_follower.rs`.

@@ -13,6 +13,8 @@ use crate::*;
 
 /// The end of the gaps of a restoration that is not complete.
 const RESTORATION_END: i64 = i64::MAX;
+/// A position has the time of a tree's round, and a recovered tree can have its own, earlier time. Trees are 2 s apart.
+const MAX_ROUND_DELAY_NS: i64 = 1_500_000_000;
 
 fn format_time(time_ns: i64) -> String {
     jiff::Timestamp::from_nanosecond(time_ns.into()).expect("jiff covers every i64 of nanoseconds").to_string()
@@ -444,17 +446,23 @@ impl ControlState {
         if !was_suspended || self.transparency.is_suspended() || !self.lineage.has_eras() {
             return Ok(());
         }
-        let get_time = |log: &Transparency, shard: ShardId| log.get_trees(shard).get_latest().map(|link| link.time_ns);
-        let times = Vec::from_iter(
-            self.shards.iter().map(|shard| (get_time(&self.transparency, shard.id), get_time(&previous, shard.id))),
-        );
+        let get_tree = |log: &Transparency, shard: ShardId| log.get_trees(shard).get_latest();
+        let trees = self.shards.iter().map(|it| (get_tree(&self.transparency, it.id), get_tree(&previous, it.id)));
+        let (mut losses, mut surviving_time) = (Vec::new(), None);
+        for (surviving, logged) in trees {
+            let times = (surviving.map(|link| link.time_ns), logged.map(|link| link.time_ns));
+            let is_shorter = surviving.map(|link| link.log_position) < logged.map(|link| link.log_position);
+            losses.extend((is_shorter && times.0 < times.1).then_some(times));
+            surviving_time = surviving_time.max(times.0);
+        }
         let restore_gap = self.lineage.gaps.iter().rfind(|gap| gap.cause == GapCause::Restore);
         let reported_time = restore_gap.iter().flat_map(|gap| &gap.positions).map(|it| it.segment_time).max();
-        let surviving_time = times.iter().filter_map(|(surviving, _)| *surviving).max();
-        let losses = times.into_iter().chain([(surviving_time, reported_time.filter(|time| *time > 0))]);
-        let losses = losses.filter(|(surviving, logged)| surviving < logged);
+        let is_later = reported_time > Some(surviving_time.map_or(0, |time| time.saturating_add(MAX_ROUND_DELAY_NS)));
+        losses.extend(is_later.then_some((surviving_time, reported_time)));
         self.lineage.segment_time = surviving_time.unwrap_or(0);
-        let Some((from, Some(to))) = losses.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1))) else {
+        let Some((from, Some(to))) =
+            losses.into_iter().reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
+        else {
             return Ok(());
         };
         let detail = format!(

@@ -55,6 +55,8 @@ async fn robot_that_pins_only_lost_node_keys_uploads_its_spool_once_it_has_the_n
         (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(())
     })
     .await;
+    // The restore would report a log that ends after the archive's part of it.
+    crate::history::wait_until_logged(&cluster, &select_since(start)).await;
     cluster.run("archive run --all").await.assert_success();
     for index in 0..3 {
         destroy_node(&cluster, index).await;

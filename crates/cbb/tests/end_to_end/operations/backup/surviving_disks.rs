@@ -8,7 +8,7 @@ use serde_json::json;
 use super::{destroy_node, restore_cluster};
 use crate::harness::{TestCluster, list_field, wait_until};
 use crate::operations::list_shards;
-use crate::robot_session::{enroll_robot, list_finding_kinds, run_agent, run_query, select_since};
+use crate::robot_session::{enroll_robot, run_agent, run_query, select_since};
 use crate::transparency::export_until;
 
 /// The survivor is not the node on which the control state is restored.
