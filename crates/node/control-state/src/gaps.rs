@@ -351,6 +351,11 @@ impl ControlState {
             self.lineage.change_version = self.version;
         }
         self.state_archive.reserved_number = self.state_archive.reserved_number.max(history.archive_number);
+        // The finding of a rollback that format version 2 recorded has the number of the archive's later copy.
+        for gap in self.lineage.gaps.iter_mut().filter(|gap| gap.cause == GapCause::Archive) {
+            let record = gap.finding.and_then(|id| self.findings.get(&id));
+            gap.presumed_from.take_if(|_| record.is_some_and(|it| it.finding.discriminator <= history.archive_number));
+        }
         let index = self.lineage.gaps.iter().rposition(|gap| gap.cause == GapCause::Restore);
         // A state that the restored cluster wrote says nothing about the time before the restore.
         if let Some((index, restoration)) = index.zip(self.restorations.last())

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cbb_control_state::*;
-use cbb_format::{FindingKind, NodeId, SiteId};
+use cbb_format::{Finding, FindingKind, NodeId, SiteId};
 use proptest::prelude::*;
 
 use crate::fixtures::*;
@@ -162,6 +162,20 @@ fn rollback_that_format_version_2_recorded_is_an_open_gap_until_a_restore() {
     elect_leader(&mut state, 1, false);
     assert_eq!((list_states(&state), state.find_open_gap().unwrap().from), (vec![GapState::Open], i64::MIN));
     assert_eq!(restore(&state, 7).find_open_gap(), None);
+}
+
+#[test]
+fn rollback_that_format_version_2_recorded_closes_with_a_disk_that_reserved_the_archived_number() {
+    let (mut state, mut lost) = (create_state(3, 3), create_state(3, 3));
+    let detail = "the nodes' data directories were rolled back".to_owned();
+    let finding = Finding { discriminator: 2, ..Finding::new(FindingKind::RecorderLoss, NodeId(1), 0, detail) };
+    state.apply(Command::Atomic(vec![Command::RecordRollback, Command::ReportFinding(Box::new(finding))])).unwrap();
+    elect_leader(&mut state, 1, false);
+    for expected in [GapState::Open, GapState::Closed] {
+        lost.apply(Command::ReserveArchiveNumber).unwrap();
+        state.apply(lost.create_merge_history_command(None)).unwrap();
+        assert_eq!((list_states(&state), state.findings.len()), (vec![expected], 1));
+    }
 }
 
 #[test]
