@@ -12,9 +12,9 @@ use crate::*;
 pub const RECOVERY_PASS_COUNT: usize = 3;
 
 impl ControlState {
-    /// Returns the commands that add the sites, shards, robots, findings, holds, node labels, keys, revocations and authorities which only
-    /// `superseded` has, and that extend the retention rules and clock error bounds to its own. They undo no later change
-    /// but a shorter rule or bound, so `superseded` may be of any age. One that conflicts with such a change fails.
+    /// Returns the commands that add the sites, shards, robots, findings, holds, expiries, node labels, keys, revocations and
+    /// authorities which only `superseded` has, and that extend the retention rules and clock error bounds to its own. They
+    /// undo no later change but a shorter rule or bound, so `superseded` may be of any age. One that conflicts with such a change fails.
     pub fn list_recovery_commands(&self, superseded: &Self) -> Vec<Command> {
         self.list_merge_commands(superseded, true)
     }
@@ -72,7 +72,18 @@ impl ControlState {
         }
         commands.extend(superseded.access.tokens.values().filter_map(|token| self.create_token_command(token)));
         commands.extend(superseded.holds.iter().filter_map(|hold| self.create_hold_command(superseded, hold)));
+        commands.extend(self.list_expiry_commands(superseded));
         commands
+    }
+
+    /// Returns the commands that add what only `superseded` has expired. It returns none while this state has an active
+    /// hold that `superseded` did not know, which can cover those events. The next retention pass then decides.
+    fn list_expiry_commands(&self, superseded: &Self) -> Vec<Command> {
+        let known_times = BTreeSet::from_iter(superseded.holds.iter().map(|hold| hold.created_at));
+        if self.holds.iter().any(|hold| hold.released_at.is_none() && !known_times.contains(&hold.created_at)) {
+            return Vec::new();
+        }
+        create_expiry_commands(None, &self.expiry_set.list_missing_changes(&superseded.expiry_set))
     }
 
     /// Returns the command that revokes or spends the token `old`, if this state still accepts it.

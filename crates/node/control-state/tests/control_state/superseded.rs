@@ -344,3 +344,26 @@ fn hold_whose_name_was_reused_is_recovered_under_another_name() {
         assert_eq!(holds, expected_holds, "from={from} created_at={created_at} released_at={released_at:?}");
     }
 }
+
+#[test]
+fn recovers_the_expiry_set_unless_a_later_hold_is_active() {
+    use cbb_expiry::{ExpiredRanges, ExpiryChange, TypeSelection};
+    for has_later_hold in [false, true] {
+        let mut old = create_state(3, 3);
+        let site = populate_site(&mut old, 0);
+        let mut state = restore_backup(&old);
+        let types = TypeSelection { named_types: [("lidar".into(), true)].into(), other_types: None }.into();
+        let sequences = vec![cbb_format::SequenceRange::new(1, 9)].into();
+        let ranges = ExpiredRanges { types, sequences, received_before: 10, clocks: Default::default() };
+        let change = ExpiryChange::Expire { chain: Default::default(), ranges, has_branches: false };
+        old.apply(Command::Atomic(create_expiry_commands(None, &[change]))).unwrap();
+        if has_later_hold {
+            let selection = HoldSelection { site, from: 1, to: 9, ..Default::default() };
+            let (name, reason, created_by) = ("claim".to_owned(), String::new(), String::new());
+            let hold = Hold { name, selection, reason, created_by, created_at: 20, released_at: None };
+            state.apply(Command::Hold(HoldCommand::Create(Box::new(hold)))).unwrap();
+        }
+        recover_changes(&mut state, &old);
+        assert_eq!(state.expiry_set.list_missing_changes(&old.expiry_set).len(), usize::from(has_later_hold));
+    }
+}
