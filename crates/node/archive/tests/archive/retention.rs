@@ -169,10 +169,11 @@ async fn hold_keeps_its_records_and_not_their_blocks() {
     plan.held_sequences.insert(chain.stream.chain, vec![cbb_format::SequenceRange::new(805, 805)].into());
     archive.apply_retention(plan, false, |_| ()).await.unwrap();
     let is_whole = |record: &StoredRecord| record.get_summary().flags.0 == 0;
-    assert_eq!(list_runs(&store, &chain, is_whole).await, [(400, 429), (800, 809)]);
+    // An event of the window can be recorded up to `EntryDelay::MAX` after it, which is 51 entries here.
+    assert_eq!(list_runs(&store, &chain, is_whole).await, [(400, 479), (800, 809)]);
     // Every hundredth entry is an anchor, and two on each side date a held entry.
     let expected =
-        [(350, 359), (400, 429), (450, 459), (650, 659), (750, 759), (800, 809), (850, 859), (950, 959), (999, 999)];
+        [(350, 359), (400, 479), (550, 559), (650, 659), (750, 759), (800, 809), (850, 859), (950, 959), (999, 999)];
     assert_eq!(list_runs(&store, &chain, |record| !record.is_tombstone()).await, expected);
 }
 
