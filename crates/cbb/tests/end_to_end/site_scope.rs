@@ -216,7 +216,10 @@ async fn user_of_one_site_reads_all_of_its_events_and_the_headers_that_they_cite
         assert_eq!(list_types(&answer["events"]), ["early-stop", "late-stop", "root", "order*", "reply"]);
         assert_eq!(answer["events"][3]["citations"][0]["status"], "unchecked");
         assert_eq!(answer["findings"], json!([]));
-        assert!(list_field(&answer["incomplete"], "robot").iter().all(|robot| *robot != "leaver"), "{answer}");
+        // The watermark that covers the downtime of `leaver` can share a leaf of the log with its events in the depot.
+        let is_allowed = |row: &&str| *row == "leaver other_site" && options.starts_with("--bundle");
+        let reasons = crate::investigation::list_reasons(&answer);
+        assert!(reasons.iter().all(|row| !row.starts_with("leaver") || is_allowed(&row.as_str())), "{answer}");
     }
     for (newest_first, expected_type) in [(false, "early-stop"), (true, "late-stop")] {
         let request = json!({"selection": sites.selection, "urgent": true, "limit": 1, "newest_first": newest_first});

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cbb_format::system::is_redactable_type;
+use cbb_format::system::{ANCHOR, CLOCK, is_redactable_type};
 use cbb_format::{BoundingBox, ChainId, FindingKind};
 use cbb_merkle::RangeLeaf;
 
@@ -45,7 +45,11 @@ impl DecodedRobot {
         cited: &BTreeSet<(ChainId, u64)>,
     ) -> Result<Vec<DefectRecord>, EvidenceError> {
         // A robot that gives only context is exported as excerpts.
-        if self.gives_only_context(header) || !scope.excludes_any_entry(self) {
+        if self.gives_only_context(header) {
+            return Ok(Vec::new());
+        }
+        self.omit_earlier_zones(header, scope, leaves, cited)?;
+        if !scope.excludes_any_entry(self) {
             return Ok(Vec::new());
         }
         let disclosed = self.list_disclosed_locations(scope);
@@ -77,6 +81,64 @@ impl DecodedRobot {
         reduced.findings.extend(self.describe_omitted_retained(scope, &flags));
         *self = reduced;
         Ok(defects)
+    }
+
+    /// Removes the recorder's entries from before the window whose zone no event and no later entry has, unless that changes
+    /// the answer. After an arrival, such as in the first boot, that zone can still be the one of the other site.
+    fn omit_earlier_zones(
+        &mut self,
+        header: &EvidenceHeader,
+        scope: &SiteScope,
+        leaves: &[RangeLeaf],
+        cited: &BTreeSet<(ChainId, u64)>,
+    ) -> Result<(), EvidenceError> {
+        let window = header.selection.window();
+        if scope.covers(&self.record, Interval::new(i64::MIN, window.from)) {
+            return Ok(());
+        }
+        let is_optional = |branch: &Branch, index: usize| {
+            let entry = self.get_entry(branch.locations[index]);
+            let is_event = is_redactable_type(entry.event_type()) || entry.header().flags.retained;
+            !(is_event && self.is_readable(scope, branch, index))
+                && branch.get_event_time(index).interval.is_before(window)
+                && !cited.contains(&(branch.chain, entry.header().sequence))
+        };
+        let mut zones = BTreeSet::from([""]);
+        for branch in &self.branches {
+            let indexes =
+                (0..branch.entries.len()).filter(|&it| !is_optional(branch, it) && self.is_readable(scope, branch, it));
+            zones.extend(indexes.map(|index| self.get_entry(branch.locations[index]).zone()));
+        }
+        // Earlier entries are removed too, since their times depend on the removed anchors.
+        let find_end = |branch: &Branch| {
+            let has_other_zone = |index: usize| !zones.contains(self.get_entry(branch.locations[index]).zone());
+            let last = (0..branch.entries.len()).rfind(|&index| is_optional(branch, index) && has_other_zone(index))?;
+            Some((branch.chain, branch.entries[last].sequence))
+        };
+        let ends = Vec::from_iter(self.branches.iter().filter_map(find_end));
+        // An anchor usually changes a time, and the start of its boot does not.
+        for keeps_anchors in [false, true] {
+            let must_omit = |branch: &Branch, index: usize| {
+                let entry = self.get_entry(branch.locations[index]);
+                is_optional(branch, index)
+                    && ends.iter().any(|(chain, last)| *chain == branch.chain && entry.header().sequence <= *last)
+                    && !(keeps_anchors && [ANCHOR, CLOCK].contains(&entry.event_type()))
+            };
+            let flags = self.flag_omissions(leaves, must_omit);
+            let is_allowed = |(branch, flags): (&Branch, &Vec<bool>)| {
+                flags.iter().enumerate().all(|(index, is_omitted)| !is_omitted || is_optional(branch, index))
+            };
+            if flags.iter().flatten().any(|is_omitted| *is_omitted) && self.branches.iter().zip(&flags).all(is_allowed)
+            {
+                let mut reduced = self.omit_entries(header, leaves, &flags, Vec::new())?;
+                if reduced.has_spans_and_times_of(self) {
+                    reduced.state_removed_losses(self, window);
+                    *self = reduced;
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn list_missing_spans(&self) -> &[Incomplete] {
