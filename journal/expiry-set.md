@@ -33,6 +33,8 @@ The encoded size is 154 bytes for a chain with three ages, 220 with 10 holds and
 - That "a citation is `expired` only if the set has its target" keeps `lost_tail`. The set has the sequence, because the next boot reused
   it, and the token's clocks are within the bounds. Retention instead keeps the header that proves the status, for each
   `lost_tail` finding and for each citation of a held event.
+- That an export can omit an expired leaf by sequence. An unlogged fork has the same sequences and has not expired, so the export
+  judges each entry (`export_keeps_an_unlogged_fork_inside_a_deleted_leaf`).
 
 ## An export that did not verify
 

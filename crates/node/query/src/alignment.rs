@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_evidence::{DecodedRobot, EvidenceError, FirstLeafEnds, LogRange};
-use cbb_expiry::TypeSelection;
+use cbb_expiry::Verdict;
 use cbb_format::{ChainId, RobotId, SequenceSet, StreamKey, Summary};
 use cbb_merkle::{LogProofs, RangeLeaf};
 use cbb_platform::WorkClass;
@@ -163,12 +163,12 @@ async fn align_runs(
                 let Summary { stream, range, .. } = record.get_summary();
                 LogRange { chain: stream.chain, class: stream.class, sequences: range.sequences }
             }));
-            let mut unprovable = robot.list_unprovable_entries(&header, &leaves, &expired);
-            let has_expired = |range: &mut LogRange| {
-                expiry_set.get_chain(&range.chain).has_expired(&TypeSelection::all(), range.sequences, i64::MIN)
-            };
-            let expired = Vec::from_iter(unprovable.extract_if(.., has_expired));
-            unprovable.extend(robot.omit_expired_entries(&header, &leaves, expired)?);
+            let unprovable = robot.list_unprovable_entries(&header, &leaves, &expired);
+            let unprovable =
+                robot.omit_expired_entries(&header, &leaves, unprovable, |range, entry, received_at| {
+                    expiry_set.get_chain(&range.chain).judge_header(entry, range.class, received_at)
+                        != Verdict::Unexpired
+                })?;
             let next_entries = robot.list_entries_after_unlogged_seals(&header, &leaves);
             Ok::<_, EvidenceError>((id, robot, next_entries, unprovable))
         };

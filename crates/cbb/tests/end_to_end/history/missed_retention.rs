@@ -127,6 +127,31 @@ async fn no_route_serves_an_expired_payload_that_no_replica_has_rewritten() {
 }
 
 #[tokio::test]
+async fn export_keeps_an_unlogged_fork_inside_a_deleted_leaf() {
+    use crate::ingest::raw_robot::{RawRobot, upload_ranges};
+    let cluster = TestCluster::start_with(3, NO_ARCHIVE).await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    let mut fork = robot.clone();
+    robot.record_events(20, "a");
+    upload_ranges(&robot, &[(2, 2), (3, 22)]).await;
+    let selection = "--site plant --from 2000-01-01T00:00:00Z --to 2100-01-01T00:00:00Z";
+    wait_until_logged(&cluster, selection).await;
+    cluster.run("retention set --other-types --max-age 1d").await.assert_success();
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention apply").await.assert_success();
+
+    // Each export follows its upload at once, so that the log has only the deleted leaf at that sequence.
+    let mut connection = fork.connect(0).await;
+    for sequence in 3..6 {
+        fork.record("impact", b"1", |header| header.hlc += 1000);
+        connection.upload(fork.build_segment(sequence, sequence)).await.unwrap();
+        export_and_verify(&cluster, selection).await;
+        let types = list_types(&run_query(&cluster, "--bundle incident.cbb --trust-root root.json").await["events"]);
+        assert_eq!(types.iter().filter(|name| *name == "impact").count() as u64, sequence - 2);
+    }
+}
+
+#[tokio::test]
 async fn export_verifies_if_one_replica_keeps_the_start_of_a_leaf_that_the_others_have_deleted() {
     use crate::ingest::raw_robot::{RawRobot, upload_ranges};
     let cluster = TestCluster::start_with(3, NO_ARCHIVE).await;

@@ -1,6 +1,6 @@
 //! Removes entries from a robot's evidence for a bundle, so that each remaining run still ends where the log proves it.
 
-use cbb_format::{FormatError, SequenceRange, SequenceSet, StreamClass};
+use cbb_format::{FormatError, Header, SequenceRange, SequenceSet, StreamClass, Timestamp};
 use cbb_merkle::RangeLeaf;
 
 use super::log_alignment::iter_covering_leaves;
@@ -14,24 +14,33 @@ use crate::{DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, EvidenceS
 pub(super) type OmissionFlags = Vec<Vec<bool>>;
 
 impl DecodedRobot {
-    /// Removes the entries of `ranges`, which have expired, unless a range has a retained entry. Returns the other ranges.
+    /// Removes the entries of each of `ranges` in which every entry satisfies `has_expired`, and none is retained.
+    /// Returns the other ranges. `has_expired` gets an entry's header and receipt, since a fork can have the same sequences.
     pub fn omit_expired_entries(
         &mut self,
         header: &EvidenceHeader,
         leaves: &[RangeLeaf],
         ranges: Vec<LogRange>,
+        has_expired: impl Fn(&LogRange, &Header, Timestamp) -> bool,
     ) -> Result<Vec<LogRange>, EvidenceError> {
         let contains = |range: &LogRange, branch: &Branch, index: usize| {
             (range.chain, range.class) == (branch.chain, branch.class)
                 && range.sequences.contains(branch.entries[index].sequence)
         };
-        let has_retained = |range: &LogRange| {
-            self.branches.iter().any(|branch| {
+        let is_expired = |range: &LogRange, branch: &Branch, index: usize| {
+            let location = branch.locations[index];
+            let (entry, receipts) = (self.get_entry(location), &self.segments[location.segment as usize].receipts);
+            let receipt = receipts.iter().find(|receipt| receipt.sequence >= entry.header().sequence);
+            !entry.header().flags.retained
+                && has_expired(range, entry.header(), receipt.map_or(Timestamp::MAX, |receipt| receipt.received_at))
+        };
+        let is_range_expired = |range: &LogRange| {
+            self.branches.iter().all(|branch| {
                 let mut indexes = (0..branch.entries.len()).filter(|&index| contains(range, branch, index));
-                indexes.any(|index| self.get_entry(branch.locations[index]).header().flags.retained)
+                indexes.all(|index| is_expired(range, branch, index))
             })
         };
-        let (kept, expired): (Vec<_>, Vec<_>) = ranges.into_iter().partition(has_retained);
+        let (expired, kept): (Vec<_>, Vec<_>) = ranges.into_iter().partition(is_range_expired);
         if !expired.is_empty() {
             let flags =
                 self.flag_omissions(leaves, |branch, index| expired.iter().any(|it| contains(it, branch, index)));

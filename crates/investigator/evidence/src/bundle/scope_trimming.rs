@@ -231,7 +231,7 @@ impl DecodedRobot {
     }
 
     /// Returns whether the missing spans, the location and the interval of each entry are those of `original`.
-    fn has_spans_and_times_of(&self, original: &Self) -> bool {
+    pub(super) fn has_spans_and_times_of(&self, original: &Self) -> bool {
         let [verdicts, original_verdicts] =
             [self, original].map(|robot| robot.coverage.as_ref().map(|it| (&it.missing, &it.location)));
         verdicts == original_verdicts && self.has_times_of(original, |left, right| left.interval == right.interval)
