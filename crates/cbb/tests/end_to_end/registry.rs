@@ -90,6 +90,7 @@ async fn moved_and_retired_robots_are_expected_only_where_and_when_they_served()
     cluster.run("robot move cart --site depot").await.assert_success();
     cluster.run("robot retire lift").await.assert_success();
     cluster.run("robot move lift --site depot").await.assert_error(2, "retired");
+    cluster.run("robot enroll lift --site plant --robot-dir lift").await.assert_error(2, "is retired");
     let after_changes = jiff::Timestamp::now();
     record_event(&cluster, "cart", "after").await;
     let end = jiff::Timestamp::now();

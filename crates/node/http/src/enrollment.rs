@@ -68,10 +68,10 @@ pub(crate) fn check_placement<'a>(
         check_not_namesake(name)?;
         return Ok(None);
     };
-    let cause = if !replace {
-        "is already enrolled; pass --replace to give it a new key and chain"
-    } else if robot.retired_at.is_some() {
+    let cause = if robot.retired_at.is_some() {
         "is retired"
+    } else if !replace {
+        "is already enrolled; pass --replace to give it a new key and chain"
     } else if get_site_name(state, robot.get_site()) != site {
         "is at another site; move it first"
     } else {
@@ -101,10 +101,15 @@ fn check_not_revoked(state: &ControlState, public_key: PublicKey) -> Result<(), 
     Ok(())
 }
 
+/// A retired robot repeats no enrolment, because it would stay retired.
+fn is_in_service_as(robot: &cbb_control_state::Robot, name: &str) -> bool {
+    robot.name == name && robot.retired_at.is_none()
+}
+
 fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, now: i64) -> Result<Command, HttpError> {
     let RobotKeys { public_key, chain } = robot.keys;
     check_not_revoked(state, public_key)?;
-    let is_repeated = state.robots.get_by_public_key(&public_key).is_some_and(|owner| owner.name == robot.name);
+    let is_repeated = state.robots.get_by_public_key(&public_key).is_some_and(|it| is_in_service_as(it, &robot.name));
     if !is_repeated && let Some(existing) = check_placement(state, &robot.name, &robot.site, replace)? {
         let (robot, time) = (existing.id, now);
         let replace_keys = Command::ReplaceRobotKeys { robot, public_key, time };
@@ -195,8 +200,8 @@ async fn enroll_with_token(
     let use_token = Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key: spending_key });
     // Public keys are in every bundle, so naming a registered one proves nothing and must change nothing.
     let owner = registry.robots.get_by_public_key(&keys.public_key);
-    let is_repeated =
-        owner.is_some_and(|owner| owner.name == robot.name && owner.chains.iter().any(|it| it.id == keys.chain));
+    let is_repeated = owner
+        .is_some_and(|owner| is_in_service_as(owner, &robot.name) && owner.chains.iter().any(|it| it.id == keys.chain));
     match token.find_spending_key(&registry) {
         Some(key) if [keys.public_key, spending_key].contains(&key) && is_repeated => {
             check_not_revoked(&registry, keys.public_key)?;
