@@ -24,14 +24,16 @@ boots as `unsealed`. An old copy of an honest spool with a wrong wall clock then
   its successors, so intervals would depend on the route. `latest` would also stop ascending along a chain, which the index's search for a window needs.
 - Calling it a fork if `cbb.clock` states one clock for both sides and that clock decreases. It misses every real reboot, and accuses a robot whose clock jumps back.
 
-**What remains.** The start of the run can be unsaved: the agent is of an earlier release, it stopped before its backlog lane connected, the run's key was not registered yet, or it
-had over 64 runs since the image.
-`known-issues/cases/unanchored_fork_gets_false_interval.py` shows the limit of runs, and is expected to fail.
+**What that left.** The start of the run can be unsaved: the agent is of an earlier release, it stopped before its backlog lane connected, the run's key was not registered yet, or it
+had over 64 runs since the image. An image of a running agent was not fixed either, as an independent test of the fix, by a model, showed. If the original recorded more in that run, the new boot can end below the
+saved start of the original's next one, with the same boot number and a lower `hlc`. At a lower uptime, nothing shows the fork. At a higher one, the store reports it, but the third rule for branches
+compares no monotonic time, so the interval was false in both cases. The errors were 11.5 s and 7.6 s in two scripts.
 
-An image of a running agent is not fixed either, as an independent test of this fix, by a model, showed. If the original recorded more in that run, the new boot can end below the
-saved start of the original's next one, with the same boot number and a lower `hlc`. At a lower uptime, nothing shows the fork. At a higher one, the store reports it, and answers name the
-robot as incomplete. But the third rule for branches compares no monotonic time, so the interval is false in both cases.
-`known-issues/cases/running_image_fork_gets_false_interval.py` shows the second, and is expected to fail. Adding the monotonic time to that rule was not tried: it would fix only the second case, and would
-change the evaluation of released bundles in which a faulty clock steps back across a hole.
+**Second fix.** The rule that was undone above returns, without its guess from the wall clock. If a spool ends in a hole, below a saved entry and without a link to one, the salvage saves its last unanchored
+boots as `unsealed`. No receipt of another entry dates those. An anchor that a boot has only carried over does not count, because an image has it too. The decision uses only what is saved as sealed after
+each boot's start, so it is the same in each request and when the command is repeated.
+
+The cost is the one for which it was undone: an old copy of an honest spool gives no coverage until the original is uploaded. A false interval is worse. The first segment of the boot keeps its
+seal, because a conflict with the original's start is the only proof of the fork. Its system entries can therefore still have a false interval.
 
 **Test.** `image_from_before_the_backlog_is_not_dated_by_later_live_entries` and `uploads_the_start_of_each_boot_ahead_of_a_slow_backlog`.

@@ -10,7 +10,7 @@ use cbb_api::access::Permission;
 use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, RefusedSegment, SalvageRequest, SalvageResponse};
 use cbb_format::{ChainId, Segment, SequenceSet};
 use cbb_replica::SubmitError;
-use cbb_server::history::{CopyStatus, find_salvaged_copies};
+use cbb_server::history::{CopyStatus, find_salvaged_copies, find_unlinked_starts};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
@@ -43,18 +43,31 @@ async fn salvage_segments(
     let site = get_site_name(&registry, robot.site_history.last().map(|site_interval| site_interval.site));
     principal.authorize_owner(Permission::ManageRobots, site, &format!("robot {:?}", request.robot))?;
     let segment_count = request.segments_base64.len();
-    if segment_count > MAX_SALVAGED_SEGMENTS {
+    if segment_count.max(request.unanchored_ends.len()) > MAX_SALVAGED_SEGMENTS {
         return Err(HttpError::invalid_input(format!(
-            "segment_count={segment_count} is above the limit of {MAX_SALVAGED_SEGMENTS}"
+            "segment_count={segment_count} or the length of unanchored_ends is above the limit of {MAX_SALVAGED_SEGMENTS}"
         )));
     }
-    let segments = (request.segments_base64.iter().map(|text| BASE64_STANDARD.decode(text).map(Bytes::from)))
+    let mut segments = (request.segments_base64.iter().map(|text| BASE64_STANDARD.decode(text).map(Bytes::from)))
         .collect::<Result<Vec<_>, _>>()
         .map_err(|error| HttpError::invalid_input(format!("invalid segments_base64: {error}")))?;
     let details =
         json!({ "robot": request.robot, "segment_count": segment_count, "include_expired": request.include_expired });
     state.record_audit(&principal, "robot.salvage", Some(site), &details).await?;
 
+    let unlinked_starts = find_unlinked_starts(&state.node, robot.id, &request.unanchored_ends).await;
+    let unlinked_starts =
+        unlinked_starts.map_err(|cause| HttpError::unavailable(format!("cannot list the saved entries: {cause}")))?;
+    let mut unlinked = Vec::new();
+    for (index, bytes) in segments.iter_mut().enumerate() {
+        if let Ok(segment) = Segment::parse(bytes.clone())
+            && !segment.seals.is_empty()
+            && unlinked_starts.get(&segment.chain).is_some_and(|start| *start <= segment.sequences.first)
+        {
+            *bytes = segment.replace_seals(&[]);
+            unlinked.push(index);
+        }
+    }
     let matches = (find_salvaged_copies(&state.node, robot.id, segments.clone()).await).map_err(|cause| {
         HttpError::unavailable(format!("cannot check which entries are saved or have expired: {cause}"))
     })?;
@@ -89,5 +102,5 @@ async fn salvage_segments(
     if !released.is_empty() {
         release_ranges(&state, released).await?;
     }
-    Ok(Json(SalvageResponse { refused }))
+    Ok(Json(SalvageResponse { refused, unlinked }))
 }

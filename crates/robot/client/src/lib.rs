@@ -45,6 +45,6 @@ pub use event::{Event, InputState, Omissions, Receipt};
 pub use observer::{Observer, RobotStatus};
 pub use offline::OfflineRobot;
 pub use robot::{LostInput, Robot};
-pub use salvage::{SalvagedSegment, SalvagedSpool};
+pub use salvage::{SalvagedSegment, SalvagedSpool, UnanchoredBoots};
 pub use source::Source;
 pub use source_table::{MAX_SOURCE_LAG_MS, RESUME_TIMEOUT_NS, Registration, SourceRole};

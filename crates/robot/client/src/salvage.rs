@@ -1,10 +1,10 @@
 //! Reads the spool of a wrecked robot, without its keys and without changing any file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use bytes::Bytes;
-use cbb_format::{ChainId, Segment, SequenceRange, SequenceSet};
+use cbb_format::{ChainId, DecodedSegment, Hash, Segment, SequenceRange, SequenceSet, SystemEvent, system};
 use cbb_platform::Platform;
 
 use crate::enrollment::decode_genesis;
@@ -21,6 +21,16 @@ pub struct SalvagedSegment {
     pub sequences: SequenceRange,
     /// `None` if the stored bytes are damaged.
     pub bytes: Option<Bytes>,
+}
+
+/// The last boots of a chain in a spool, if none of them has received the time from a node.
+#[derive(Debug, Clone)]
+pub struct UnanchoredBoots {
+    /// For each boot, the first sequence after the segment that only starts it.
+    pub first_sequences: Vec<u64>,
+    /// The chain's last sealed entry.
+    pub last_sequence: u64,
+    pub last_hash: Hash,
 }
 
 /// The contents of a robot directory's spool.
@@ -102,6 +112,48 @@ impl SalvagedSpool {
             }));
         }
         segments
+    }
+
+    /// Returns the unanchored boots with which each chain ends.
+    pub fn list_unanchored_boots(&self) -> Result<BTreeMap<ChainId, UnanchoredBoots>, ClientError> {
+        let (mut ends, mut decoded) = (BTreeMap::new(), DecodedSegment::default());
+        // For each chain, when the last anchor of the boots that were read so far was received.
+        let (mut anchor_times, mut anchored_chains) = (BTreeMap::new(), BTreeSet::new());
+        let frames = self.contents.files.iter().flat_map(|(name, file)| file.frames.iter().map(|frame| (*name, frame)));
+        let mut frames = Vec::from_iter(frames);
+        frames.sort_by_key(|(_, frame)| std::cmp::Reverse(frame.descriptor.range.sequences.last));
+        for (name, frame) in frames {
+            let (chain, range) = (frame.descriptor.chain, frame.descriptor.range);
+            if anchored_chains.contains(&chain) {
+                continue;
+            }
+            let segment = self.directory.read_segment(name, frame)?.and_then(|bytes| Segment::parse(bytes).ok());
+            if segment.is_none_or(|segment| decoded.decode(&segment).is_err()) {
+                continue;
+            }
+            let (last_sequence, last_hash) = (range.sequences.last, range.last_hash);
+            let end =
+                ends.entry(chain).or_insert(UnanchoredBoots { first_sequences: Vec::new(), last_sequence, last_hash });
+            for (index, event) in decoded.get_system_events().iter().rev() {
+                match event {
+                    SystemEvent::Anchor(anchor) => {
+                        drop(anchor_times.entry(chain).or_insert(anchor.reply_monotonic_time))
+                    }
+                    // An anchor from before the boot is that of an earlier run, which an image also has.
+                    SystemEvent::Boot { .. }
+                        if anchor_times.remove(&chain) < Some(decoded.get_header(*index).monotonic_time) =>
+                    {
+                        // The start keeps its seal, because it shows a fork if the original's start is saved.
+                        let has_events = decoded.list_types().any(|name| !system::is_system_type(name));
+                        end.first_sequences.push(if has_events { range.sequences.first } else { last_sequence + 1 });
+                    }
+                    SystemEvent::Boot { .. } => drop(anchored_chains.insert(chain)),
+                    _ => {}
+                }
+            }
+        }
+        ends.retain(|_, end| !end.first_sequences.is_empty());
+        Ok(ends)
     }
 
     /// Whether the newest journal is missing or ends in a bad sector, so that an unknown number of entries is lost.

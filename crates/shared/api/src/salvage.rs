@@ -1,11 +1,12 @@
 //! Segments taken from the spool of a wrecked robot.
 
+use cbb_format::{ChainId, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// `POST` [`SalvageRequest`], for a [`SalvageResponse`].
 pub const SALVAGE_PATH: &str = "/v1/robots/salvage";
-/// The limit of segments in one request.
+/// The limit of segments in one request, and of its unanchored ends.
 pub const MAX_SALVAGED_SEGMENTS: usize = 1024;
 
 /// Segments of one robot. The first is saved before the others, so it may introduce their chain or key.
@@ -19,6 +20,25 @@ pub struct SalvageRequest {
     /// Also saves and serves segments that appear to be copies of entries that retention has deleted. By default they are refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_expired: bool,
+    /// How the chains of these segments end in the whole spool. Every request for one spool must state the same.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unanchored_ends: Vec<UnanchoredEnd>,
+}
+
+/// The last boots of a chain in a spool, if none of them has received the time from a node.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UnanchoredEnd {
+    /// The chain's id.
+    #[schema(value_type = String)]
+    pub chain: ChainId,
+    /// For each boot, the first sequence after the segment that only starts it.
+    pub first_sequences: Vec<u64>,
+    /// The sequence of the last sealed entry.
+    pub last_sequence: u64,
+    /// The hash of that entry.
+    #[schema(value_type = String)]
+    pub last_hash: Hash,
 }
 
 /// Every segment that is not listed as refused is saved.
@@ -26,6 +46,9 @@ pub struct SalvageRequest {
 pub struct SalvageResponse {
     /// The segments that failed verification, or that have expired.
     pub refused: Vec<RefusedSegment>,
+    /// The indexes of the segments that are saved without their seals, because they may not precede later saved entries.
+    #[serde(default)]
+    pub unlinked: Vec<usize>,
 }
 
 /// A segment that is not saved.

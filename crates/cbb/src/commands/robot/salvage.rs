@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use cbb_api::Client;
-use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse};
-use cbb_client::{RobotDirectory, SalvagedSegment, SalvagedSpool};
+use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse, UnanchoredEnd};
+use cbb_client::{RobotDirectory, SalvagedSegment, SalvagedSpool, UnanchoredBoots};
 use cbb_format::{ChainId, KeyId, Segment, SequenceRange};
 use cbb_platform::Platform;
 
@@ -42,6 +42,8 @@ struct Uploader {
     batch_signer: Option<(ChainId, Option<KeyId>)>,
     batch_bytes: usize,
     saved_count: u64,
+    /// The part of `saved_count` whose seals the node has removed.
+    unlinked_count: u64,
     lost_count: u64,
 }
 
@@ -70,7 +72,10 @@ impl Uploader {
         for (index, range) in std::mem::take(&mut self.batch_ranges).into_iter().enumerate() {
             match response.refused.iter().find(|refused| refused.index == index) {
                 Some(refused) => self.report_loss(range, &refused.cause),
-                None => self.saved_count += range.get_count(),
+                None => {
+                    self.saved_count += range.get_count();
+                    self.unlinked_count += if response.unlinked.contains(&index) { range.get_count() } else { 0 };
+                }
             }
         }
         self.request.segments_base64.clear();
@@ -91,13 +96,26 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         Some(name) => name,
         None => RobotDirectory::new(&platform, path).read_config().map_err(classify_client_error)?.name.into(),
     };
+    let describe_end = |(chain, UnanchoredBoots { first_sequences, last_sequence, last_hash })| UnanchoredEnd {
+        chain,
+        first_sequences,
+        last_sequence,
+        last_hash,
+    };
+    let unanchored_ends = spool.list_unanchored_boots()?.into_iter().map(describe_end).collect();
     let mut uploader = Uploader {
         client: context.create_client()?,
-        request: SalvageRequest { robot, segments_base64: Vec::new(), include_expired: arguments.include_expired },
+        request: SalvageRequest {
+            robot,
+            segments_base64: Vec::new(),
+            include_expired: arguments.include_expired,
+            unanchored_ends,
+        },
         batch_ranges: Vec::new(),
         batch_signer: None,
         batch_bytes: 0,
         saved_count: 0,
+        unlinked_count: 0,
         lost_count: 0,
     };
     let progress = start_spinner("uploading");
@@ -108,7 +126,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     }
     progress.finish_and_clear();
     uploader.send_batch().await?;
-    let sealed_count = uploader.saved_count;
+    let sealed_count = uploader.saved_count - uploader.unlinked_count;
     if let Some(tail) = spool.get_unsealed_tail() {
         uploader.add_segment(tail).await?;
         uploader.send_batch().await?;
@@ -118,6 +136,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         uploader.saved_count - sealed_count,
         uploader.lost_count
     );
+    if uploader.unlinked_count > 0 {
+        eprintln!(
+            "note: the cluster has later entries to which this spool does not link, so {} entries are saved without their \
+             seals; keep the spool, which still has them",
+            uploader.unlinked_count
+        );
+    }
     if spool.is_end_lost() {
         eprintln!("error: the newest journal is missing or unreadable, so an unknown number of later entries is lost");
     }

@@ -296,3 +296,49 @@ async fn rule_for_one_type_deletes_the_payload_of_a_revoked_copy() {
     assert_eq!(count_payloads(&cluster, start, "lidar").await, 0);
     assert!(sum_file_bytes(&cluster, "/objects/") < EVENT_COUNT * PAYLOAD_BYTES / 2, "the copy keeps its payload");
 }
+
+/// Salvages an event of a robot that has booted from an image of its running agent, and returns the window of that boot.
+/// The boot ends inside the hole that the original's live entries have left.
+async fn salvage_image_of_running_agent(cluster: &TestCluster) -> String {
+    record_with(cluster, "cart", "", &[]).await;
+    let mut agent = RunningAgent::start(cluster, "cart", "--offline");
+    agent.send_request(json!({"command": "flush"})).await;
+    crate::robot_faults::copy_directory(&cluster.get_path("cart"), &cluster.get_path("image"));
+    for event in create_events("lidar") {
+        agent.send_request(event).await;
+    }
+    agent.finish().await;
+    simulate_reboot(cluster, "cart");
+    let mut agent = RunningAgent::start(cluster, "cart", "--upload-limit 1500");
+    agent.save_event(json!({"type": "live", "urgent": true})).await;
+    agent.kill().await;
+    let upload_time = Timestamp::now();
+    let is_later = async || (Timestamp::now() > upload_time + jiff::SignedDuration::from_secs(2)).then_some(());
+    wait_until("the receipts are certainly earlier", is_later).await;
+
+    simulate_reboot(cluster, "image");
+    let from = Timestamp::now();
+    record_with(cluster, "image", "--offline", &[json!({"type": "brake"})]).await;
+    let selection = format!("--site plant --from {from} --to {}", Timestamp::now());
+    for _ in 0..2 {
+        cluster.run("robot salvage image").await.assert_success();
+    }
+    selection
+}
+
+#[tokio::test]
+async fn image_of_a_running_agent_is_not_dated_by_later_live_entries() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    let selection = format!("{} --type brake", salvage_image_of_running_agent(&cluster).await);
+    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["brake"]);
+    assert_eq!(export_and_verify(&cluster, &selection).await["event_count"], 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the boot entry is dated by the original's receipts")]
+async fn known_issue_boot_entry_of_a_salvaged_image_is_dated_by_later_live_entries() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    let selection = format!("{} --include-system", salvage_image_of_running_agent(&cluster).await);
+    let answer = run_query(&cluster, &selection).await;
+    assert!(list_types(&answer["events"]).contains(&"cbb.boot"), "the boot entry is dated by the original's receipts");
+}

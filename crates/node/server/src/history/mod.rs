@@ -8,6 +8,7 @@ pub mod jobs;
 mod losses;
 mod replica_calls;
 mod salvaged_copies;
+mod unlinked_ends;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
@@ -30,6 +31,7 @@ use cbb_storage::{DamageReport, Store};
 pub use hold_check::list_expired_robots;
 pub use holds::convert_hold;
 pub use salvaged_copies::{CopyStatus, find_salvaged_copies};
+pub use unlinked_ends::find_unlinked_starts;
 
 use crate::Node;
 use crate::config::NodeConfig;
@@ -80,6 +82,7 @@ pub(crate) fn connect_node(node: &Arc<Node>) {
     jobs::register_handler(node);
     hold_check::register_handler(node);
     salvaged_copies::register_handler(node);
+    unlinked_ends::register_handler(node);
     adoption::register_handler(node);
     indexed_objects::register_handler(node);
 }

@@ -1,1 +1,0 @@
-"""Starts and drives the real processes of each case."""
