@@ -20,7 +20,7 @@ The check of `/etc/fstab` misses mount units, automounts and container volumes.
 
 A directory that hides behind a mount is on the mount of its parent. If that is also the data directory's, a hard link reaches the file whatever is
 mounted later, and costs one directory entry. A node links the objects before the import that drops its own copies, and every 2 s it removes the links
-of deleted objects, so that expired payloads do not outlive them. It reads a link only when the object and the marker are both absent, and it still writes nothing
+of deleted objects, so that expired payloads do not outlive them. It reads a link only when the object and the marker are both absent and the directory has another inode than before, and it still writes nothing
 and reports the problem.
 
 Across two mounts no link is possible. An empty directory of the root file system is then refused, and any file in it states the operator's intent.

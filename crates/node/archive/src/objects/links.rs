@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use cbb_platform::{FileSystem, SystemFileSystem};
 use parking_lot::Mutex;
 
 /// The modification time of a shard's directory at the last two updates.
@@ -57,6 +58,16 @@ impl ObjectLinks {
             && list_inodes(&self.archive_directory)?.is_empty())
     }
 
+    fn get_inode_path(&self) -> PathBuf {
+        self.link_directory.with_extension("inode")
+    }
+
+    /// Returns whether the configured directory is another one than that of the links, if both are known.
+    fn is_archive_replaced(&self) -> Option<bool> {
+        let linked_inode = fs::read_to_string(self.get_inode_path()).ok()?;
+        Some(fs::metadata(&self.archive_directory).ok()?.ino().to_string() != linked_inode)
+    }
+
     /// Links each object, and removes the links of deleted ones. `marker` is the archive's identity marker.
     pub(crate) fn update_links(&self, marker: &Path) -> io::Result<()> {
         let mut modification_times = self.modification_times.lock();
@@ -78,6 +89,10 @@ impl ObjectLinks {
                 return Err(io::Error::other("the archive's directory was replaced during the listing"));
             }
             link_objects(&source, &objects, &destination)?;
+            if time.is_some() && self.is_archive_replaced() != Some(false) {
+                let inode = fs::metadata(&self.archive_directory)?.ino();
+                SystemFileSystem.replace_file(&self.get_inode_path(), inode.to_string().as_bytes())?;
+            }
             modification_times.insert(shard.clone(), [last_time, time]);
         }
         Ok(())
@@ -87,7 +102,7 @@ impl ObjectLinks {
     pub(crate) fn read_hidden_range(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
         let file = File::open(self.link_directory.join(path.split_once('/')?.1))
             .ok()
-            .filter(|_| self.archive_directory.is_dir())?;
+            .filter(|_| self.is_archive_replaced() == Some(true))?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
         file.read_exact_at(&mut bytes, range.start).ok().map(|()| bytes.into())
     }
