@@ -40,8 +40,9 @@ fn select_statements<'a>(
 }
 
 impl Context {
-    /// Adds the statements about the entries of `proofs`. Returns the leaf hashes of the shard trees that too many
-    /// witnesses have passed without a statement which a bundle can use. Their ranges must be logged again.
+    /// Adds the statements about the entries of `proofs`. Returns the leaf hashes of the shard trees that have too
+    /// few statements which a bundle can use, and that a witness has passed without one. Their ranges must be logged
+    /// again, because the other witnesses can be down.
     pub async fn add_statements(
         &self,
         state: &ControlState,
@@ -61,7 +62,8 @@ impl Context {
         }
         let policy = state.transparency.settings.build_policy();
         let readers = Vec::from_iter(policy.witnesses.iter().filter(|key| key.reads_leaves()));
-        let (mut statements, mut unread_counts) = (BTreeSet::new(), BTreeMap::<Hash, usize>::new());
+        let (mut statements, mut usable_counts) = (BTreeSet::new(), BTreeMap::<Hash, usize>::new());
+        let mut unread_trees = BTreeSet::new();
         for (signer, reading) in &latest.readings {
             let mut record: Option<Arc<Record<AttestedCheckpoint>>> = None;
             for (&index, (hash, leaves, origins)) in entries.range(..reading.size) {
@@ -73,18 +75,18 @@ impl Context {
                 let is_unchecked = matches!(&reading.baseline.statement, Statement::Baseline { sizes }
                     if sizes.iter().any(|(origin, size)| index < *size && origins.contains(origin.as_str())));
                 statements.extend(select_statements(own, leaves).into_iter().cloned());
-                if own.iter().any(|(_, signed)| !matches!(signed.statement, Statement::Unread { .. })) {
-                    continue;
-                } else if is_unchecked {
-                    statements.insert(reading.baseline.clone());
-                } else if readers.iter().any(|key| key.format_signer() == *signer) {
-                    *unread_counts.entry(*hash).or_default() += 1;
+                let is_read = own.iter().any(|(_, signed)| !matches!(signed.statement, Statement::Unread { .. }));
+                statements.extend((!is_read && is_unchecked).then(|| reading.baseline.clone()));
+                match readers.iter().any(|key| key.format_signer() == *signer) {
+                    true if is_read || is_unchecked => *usable_counts.entry(*hash).or_default() += 1,
+                    true => drop(unread_trees.insert(*hash)),
+                    false => {}
                 }
             }
         }
         proofs.statements = statements;
-        let spare_count = readers.len() - policy.count_required_readers();
-        Ok(unread_counts.into_iter().filter(|(_, count)| *count > spare_count).map(|(hash, _)| hash).collect())
+        unread_trees.retain(|hash| usable_counts.get(hash).copied().unwrap_or(0) < policy.count_required_readers());
+        Ok(unread_trees)
     }
 
     /// Returns the first record of cosignatures by which `signer` had read entry `index`.
