@@ -34,6 +34,6 @@ boots as `unsealed`. No receipt of another entry dates those. An anchor that a b
 each boot's start, so it is the same in each request and when the command is repeated.
 
 The cost is the one for which it was undone: an old copy of an honest spool gives no coverage until the original is uploaded. A false interval is worse. The first segment of the boot keeps its
-seal, because a conflict with the original's start is the only proof of the fork. Its system entries can therefore still have a false interval.
+seal, because a conflict with the original's start is the only proof of the fork. We expected its system entries to keep a false interval, and wrote an expected-failure test, but they had true ones there. No other history was tried.
 
-**Test.** `image_from_before_the_backlog_is_not_dated_by_later_live_entries` and `uploads_the_start_of_each_boot_ahead_of_a_slow_backlog`.
+**Test.** `image_from_before_the_backlog_is_not_dated_by_later_live_entries`, `image_of_a_running_agent_is_not_dated_by_later_live_entries` and `uploads_the_start_of_each_boot_ahead_of_a_slow_backlog`.

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use bytes::Bytes;
-use cbb_format::{ChainId, DecodedSegment, Hash, Segment, SequenceRange, SequenceSet, SystemEvent, system};
+use cbb_format::system::{self, SystemEvent};
+use cbb_format::{ChainId, DecodedSegment, Hash, Segment, SequenceRange, SequenceSet};
 use cbb_platform::Platform;
 
 use crate::enrollment::decode_genesis;
@@ -137,7 +138,7 @@ impl SalvagedSpool {
             for (index, event) in decoded.get_system_events().iter().rev() {
                 match event {
                     SystemEvent::Anchor(anchor) => {
-                        drop(anchor_times.entry(chain).or_insert(anchor.reply_monotonic_time))
+                        anchor_times.entry(chain).or_insert(anchor.reply_monotonic_time);
                     }
                     // An anchor from before the boot is that of an earlier run, which an image also has.
                     SystemEvent::Boot { .. }

@@ -33,9 +33,8 @@ async fn replicas_keep_their_copies_until_an_upload_is_read_back() {
         assert!(sum_file_bytes(&cluster, ".data") > 3 * EVENT_COUNT * PAYLOAD_BYTES, "{fault:?}");
         let mut paths = find_objects(&store.create_client(), "cbb/").await;
         paths.retain(|path| !["/identity/", "/control/", "/audit/"].iter().any(|name| path.as_ref().contains(name)));
-        // The leader writes a progress marker whenever the log grows, apart from any pass.
-        paths
-            .retain(|path| path.as_ref().split_once("/progress/").is_none_or(|(_, name)| name.parse::<u64>().is_err()));
+        // A node marks its position in the control state apart from any pass.
+        paths.retain(|path| !path.as_ref().contains("/positions/"));
         assert_eq!(paths, [], "{fault:?}");
         incident.assert_unchanged(&cluster).await;
     }

@@ -226,6 +226,8 @@ async fn new_rule_is_checked_and_deletes_nothing_by_itself_for_a_week() {
         assert!(output.stdout.contains(text), "{}", output.stdout);
     }
     wait_for_scheduled_retention(&cluster).await;
+    // The clocks' jump makes the bundle extend over the runs of that wait.
+    wait_until_logged(&cluster, &incident.selection).await;
     incident.assert_unchanged(&cluster).await;
     advance_clocks(&cluster, 10).await;
     let is_expired = async || list_reasons(&run_query(&cluster, &incident.selection).await).pop();

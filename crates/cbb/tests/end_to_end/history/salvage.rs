@@ -329,16 +329,10 @@ async fn salvage_image_of_running_agent(cluster: &TestCluster) -> String {
 #[tokio::test]
 async fn image_of_a_running_agent_is_not_dated_by_later_live_entries() {
     let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
-    let selection = format!("{} --type brake", salvage_image_of_running_agent(&cluster).await);
-    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["brake"]);
-    assert_eq!(export_and_verify(&cluster, &selection).await["event_count"], 1);
-}
-
-#[tokio::test]
-#[should_panic(expected = "the boot entry is dated by the original's receipts")]
-async fn known_issue_boot_entry_of_a_salvaged_image_is_dated_by_later_live_entries() {
-    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
-    let selection = format!("{} --include-system", salvage_image_of_running_agent(&cluster).await);
-    let answer = run_query(&cluster, &selection).await;
-    assert!(list_types(&answer["events"]).contains(&"cbb.boot"), "the boot entry is dated by the original's receipts");
+    let window = salvage_image_of_running_agent(&cluster).await;
+    for event_type in ["brake", "cbb.boot"] {
+        let selection = format!("{window} --type {event_type} --include-system");
+        assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), [event_type]);
+        assert_eq!(export_and_verify(&cluster, &selection).await["event_count"], 1);
+    }
 }
