@@ -53,8 +53,7 @@ def test_query_warns_of_an_unknown_type_as_an_export_does(fleet: Fleet) -> None:
         selection = dataclasses.replace(fleet.create_selection(), types=["collision", "colision"])
     with pytest.warns(RuntimeWarning, match="colision") as warnings:
         result = cbb.Client().run_query(selection)
-    type_warnings = [warning for warning in warnings if "colision" in str(warning.message)]
-    assert (len(type_warnings), result.to_arrow().num_rows) == (1, 1)
+    assert (len(warnings), result.to_arrow().num_rows) == (1, 1)
 
 
 def test_query_issues_and_lists_the_warnings_of_the_command(fleet: Fleet) -> None:
