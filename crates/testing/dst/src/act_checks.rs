@@ -100,7 +100,10 @@ impl AnswerCheck<'_> {
                 ActKind::Enrollment { robot, chain, .. } => robot == event.robot && chain != event.token.chain,
                 _ => false,
             });
-            let is_later = |time| event.saved_at.is_none_or(|saved_at| saved_at > time - CLUSTER_TIME_ERROR_NS);
+            let is_later = |time| {
+                administration.has_hand_off
+                    || event.saved_at.is_none_or(|saved_at| saved_at > time - CLUSTER_TIME_ERROR_NS)
+            };
             if is_marked && !revocations.clone().any(|act| is_later(act.requested_at)) {
                 return Err(format!("revocation: {} is marked, and was saved before it", describe_event(event)));
             }

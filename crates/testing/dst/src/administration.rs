@@ -82,12 +82,20 @@ pub struct AnsweredRequest {
     pub period: RangeInclusive<i64>,
 }
 
+impl AnsweredRequest {
+    pub fn can_be_served_by(&self, node: &str) -> bool {
+        self.node.as_ref().is_none_or(|name| name == node)
+    }
+}
+
 #[derive(Default)]
 pub struct Administration {
     pub acts: Vec<Act>,
     pub disasters: Vec<Disaster>,
     /// When the cluster was healthy again: it had every abandoned disk, and the records of every returning node.
     pub repaired_at: Option<i64>,
+    /// Whether removed nodes have returned. The members do not trust their receipts, and so assign later ones.
+    pub has_hand_off: bool,
     /// The robots that the cluster does not have from its start.
     pub late_robots: BTreeSet<usize>,
     /// The robots whose directory was replaced or given up, with the events that it had not uploaded.

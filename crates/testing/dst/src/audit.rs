@@ -3,6 +3,7 @@
 use cbb_api::audit::{AUDIT_PATH, AuditList, MAX_AUDIT_LIMIT};
 use cbb_api::{Client, Request};
 
+use crate::administration::AnsweredRequest;
 use crate::listing::parse_time;
 use crate::truth::{CLUSTER_TIME_ERROR_NS, Truth};
 
@@ -14,30 +15,30 @@ pub async fn fetch_audit_log(client: &Client) -> Result<AuditList, String> {
 /// Every answered request has its own entry in `list`, or overlaps a period that `list` calls unverified for its node.
 pub fn check_audit_log(list: &AuditList, truth: &mut Truth) -> Result<(), String> {
     let mut entries = Vec::from_iter(list.entries.iter().map(|entry| (entry, entry.details.to_string())));
-    let (mut requests, mut missing_count) = (Vec::from_iter(&truth.administration.answered_requests), 0);
-    // A request that can have failed over must not take the entry of one that names its node.
-    requests.sort_by_key(|request| request.node.is_none());
-    for request in &requests {
-        let is_server = |node: &String| request.node.as_ref().is_none_or(|name| name == node);
-        let index = entries.iter().position(|(entry, details)| {
-            entry.action == request.action
-                && is_server(&entry.node)
-                && request.markers.iter().all(|marker| details.contains(marker))
-        });
-        if let Some(index) = index {
-            entries.swap_remove(index);
-            continue;
-        }
-        let is_unverified = list.unverified.iter().filter(|period| is_server(&period.node)).any(|period| {
+    let is_unverified = |request: &AnsweredRequest| {
+        list.unverified.iter().filter(|period| request.can_be_served_by(&period.node)).any(|period| {
             let [from, to] = [&period.from, &period.to].map(|time| parse_time(time).expect("the time is valid"));
             from <= request.period.end() + CLUSTER_TIME_ERROR_NS && request.period.start() - CLUSTER_TIME_ERROR_NS <= to
+        })
+    };
+    let (mut requests, mut missing_count) = (Vec::from_iter(&truth.administration.answered_requests), 0);
+    // Of two equal requests, the one with fewer excuses takes the entry.
+    requests.sort_by_cached_key(|request| (is_unverified(request), request.node.is_none()));
+    for request in &requests {
+        let index = entries.iter().position(|(entry, details)| {
+            entry.action == request.action
+                && request.can_be_served_by(&entry.node)
+                && request.markers.iter().all(|marker| details.contains(marker))
         });
-        if !is_unverified {
-            let periods = list.unverified.iter().filter(|period| is_server(&period.node));
-            let periods = Vec::from_iter(periods.map(|it| format!("{} {}..{}", it.node, it.from, it.to)));
-            return Err(format!("audit: {request:?} is in no entry, and not in {periods:?}"));
+        match index {
+            Some(index) => drop(entries.swap_remove(index)),
+            None if is_unverified(request) => missing_count += 1,
+            None => {
+                let periods = list.unverified.iter().filter(|period| request.can_be_served_by(&period.node));
+                let periods = Vec::from_iter(periods.map(|it| format!("{} {}..{}", it.node, it.from, it.to)));
+                return Err(format!("audit: {request:?} is in no entry, and not in {periods:?}"));
+            }
         }
-        missing_count += 1;
     }
     let found_count = requests.len() - missing_count;
     truth.count("audit entries found", found_count);

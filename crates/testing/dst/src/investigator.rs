@@ -71,6 +71,39 @@ pub enum Defect {
     FalseGap,
     /// No abandoned disk is imported.
     SkippedImports,
+    /// After a disaster, every answer has a confirmed registry and no missing span.
+    HiddenLoss,
+    /// No event is marked `after_revocation`.
+    UnmarkedEvents,
+    /// Every node accepts revoked tokens.
+    AcceptedTokens,
+    /// A payload that was expired in one answer is in the next.
+    RevivedPayloads,
+    /// Held events lack their payloads.
+    IgnoredHolds,
+    /// The verifier sees too few cosignatures.
+    MissingCosignatures,
+}
+
+impl Defect {
+    /// Changes `listing` if the defect is one that depends on what has happened in the run.
+    fn apply_with_truth(self, listing: &mut Listing, truth: &Truth) {
+        if matches!(self, Self::HiddenLoss) && !truth.administration.disasters.is_empty() {
+            listing.summary.registry_confirmed = true;
+            listing.summary.incomplete.clear();
+        }
+        for event in &mut listing.events {
+            let index = truth.indexes[&event.hash];
+            match self {
+                Self::UnmarkedEvents => event.is_after_revocation = false,
+                Self::RevivedPayloads if truth.administration.expired_events.contains_key(&index) => {
+                    event.payload = Some(truth.events[index].payload.clone());
+                }
+                Self::IgnoredHolds if truth.is_held(&truth.events[index]) => event.payload = None,
+                _ => {}
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -190,13 +223,15 @@ impl Investigator {
     pub fn is_token_accepted(&self, token: &Secret, node: usize) -> impl Future<Output = bool> + use<> {
         let config = ClientConfig { token: Some(token.clone()), ..self.client_config.clone() };
         let client = create_client(&config, self.network.clone()).with_single_endpoint(node);
-        async move { client.fetch_bytes(&Request::get(CALLER_PATH)).await.is_ok() }
+        let has_defect = matches!(self.defect, Some(Defect::AcceptedTokens));
+        async move { client.fetch_bytes(&Request::get(CALLER_PATH)).await.is_ok() || has_defect }
     }
 
     /// P6: `bundle` verifies, and does not once the byte at `nonce` has changed or the file ends there.
     fn read_bundle(&self, mut bundle: Vec<u8>, nonce: usize) -> Result<Listing, ReadError> {
         let options = DecodeOptions { keep_payloads: true, verify_seals: true };
         let mut trust_root = self.trust_root.lock().clone();
+        trust_root.log.witness_threshold += usize::from(matches!(self.defect, Some(Defect::MissingCosignatures)));
         let verify_with =
             |bytes: &[u8], root: &TrustRoot| verify_bundle(Bytes::copy_from_slice(bytes), root, options, &Serial);
         let (offset, mask) = (nonce % bundle.len(), 1 << (nonce % 7));
@@ -269,7 +304,8 @@ impl Investigator {
             }
             Err(error) => Err(format!("unexpected error: {error}")),
         };
-        let result = listing.and_then(|listing| {
+        let result = listing.and_then(|mut listing| {
+            self.defect.inspect(|defect| defect.apply_with_truth(&mut listing, &truth));
             truth.count("events checked", listing.events.len());
             truth.count("answers of over 20,000 events", usize::from(listing.events.len() > 20_000));
             truth.count("elsewhere verdicts", listing.summary.elsewhere.len());

@@ -85,7 +85,7 @@ pub fn is_recovery_seed(seed: u64) -> bool {
 }
 
 /// Runs `schedule` on the cluster and the robots of `seed`.
-fn run_schedule(
+pub fn run_schedule(
     seed: u64,
     variant: Variant,
     setup: Setup,

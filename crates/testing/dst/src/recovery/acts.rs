@@ -1,6 +1,6 @@
 //! What the administrator does through the HTTP API: enrols, revokes, holds and applies retention.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use cbb_api::access::{CreateApiToken, CreatedTokens, REVOKE_TOKEN_PATH, RevokeToken, Role, TOKENS_PATH, TokenInfo};
@@ -159,7 +159,7 @@ impl Driver<'_> {
             .find(|robot| administration.iter_enrollments(*robot).next().is_none())
     }
 
-    async fn enroll_new_robot(&mut self) -> Option<()> {
+    pub async fn enroll_new_robot(&mut self) -> Option<()> {
         self.enroll_robot(self.find_unused_robot()?, SITE).await?;
         self.count("enrolments");
         Some(())
@@ -201,14 +201,20 @@ impl Driver<'_> {
         Some(())
     }
 
-    /// Revokes the keys of a running robot, once in a run. The robot goes on recording.
+    /// Revokes the keys of a random robot, once in a run.
     async fn revoke_key(&mut self) -> Option<()> {
-        let robots = &self.simulation.world.robots;
-        let robot = self.simulation.random.random_range(0..robots.len());
-        let (key, chain) = (robots[robot].key?, robots[robot].running.as_ref()?.get_chain());
-        if (0..robots.len()).any(|robot| self.lock_truth().administration.is_revoked(robot)) {
+        let robot_count = self.simulation.world.robots.len();
+        let robot = self.simulation.random.random_range(0..robot_count);
+        if (0..robot_count).any(|robot| self.lock_truth().administration.is_revoked(robot)) {
             return None;
         }
+        self.revoke_robot(robot).await
+    }
+
+    /// Revokes the keys of `robot` if it is running. The robot goes on recording.
+    pub async fn revoke_robot(&mut self, robot: usize) -> Option<()> {
+        let robots = &self.simulation.world.robots;
+        let (key, chain) = (robots[robot].key?, robots[robot].running.as_ref()?.get_chain());
         let request = RevokeRobot { name: format_robot_name(robot), key: None, reason: "stolen".into() };
         let (kind, audit) = (ActKind::KeyRevocation { robot, key, chain }, ("robot.revoke", request.name.clone()));
         let _: RobotInfo = self.request_act(kind, audit, (REVOKE_ROBOT_PATH, &request)).await?;
@@ -216,7 +222,7 @@ impl Driver<'_> {
         Some(())
     }
 
-    async fn revoke_token(&mut self) -> Option<()> {
+    pub async fn revoke_token(&mut self) -> Option<()> {
         let token = self.tokens.pop()?;
         let (request, audit) = (RevokeToken { id: token.id.clone() }, ("token.revoke", token.id.clone()));
         let kind = ActKind::TokenRevocation { id: token.id, token: token.token };
@@ -267,7 +273,11 @@ impl Driver<'_> {
         let window = to - NANOSECONDS_PER_SECOND..=to;
         // After a rollback, the name can be that of a lost hold.
         let name = format!("case-{}", self.simulation.random.random_range(0..=hold_count));
-        let selection = SelectionRequest::new(SITE, *window.start(), to);
+        self.hold_window(window, name).await
+    }
+
+    pub async fn hold_window(&mut self, window: RangeInclusive<i64>, name: String) -> Option<()> {
+        let selection = SelectionRequest::new(SITE, *window.start(), *window.end());
         let (audit, request) =
             (("hold.create", selection.to.clone()), CreateHold { name, selection, reason: "".into() });
         let kind = ActKind::Hold { window: window.clone(), expired_robots: Default::default() };
@@ -279,7 +289,7 @@ impl Driver<'_> {
     }
 
     /// Sets the run's rule, applies it, and asks which payloads are gone.
-    async fn apply_retention(&mut self) -> Option<()> {
+    pub async fn apply_retention(&mut self) -> Option<()> {
         let RetentionRule { event_type, max_age_seconds } = self.retention_rule?;
         let (types, max_age_ns) =
             (event_type.into_iter().map(String::from).collect(), max_age_seconds as i64 * NANOSECONDS_PER_SECOND);

@@ -94,7 +94,11 @@ impl Driver<'_> {
     }
 
     /// Puts each of `images` on its node, and returns what those nodes had. The nodes stay switched off.
-    fn install_images(&mut self, images: Vec<(usize, MachineImage)>, lost_since: i64) -> Vec<(usize, MachineImage)> {
+    pub fn install_images(
+        &mut self,
+        images: Vec<(usize, MachineImage)>,
+        lost_since: i64,
+    ) -> Vec<(usize, MachineImage)> {
         let nodes = Vec::from_iter(images.iter().map(|(node, _)| *node));
         let is_whole_cluster = nodes.len() == self.simulation.world.servers.len();
         // One old disk is an ordinary fault.
@@ -343,7 +347,8 @@ impl Driver<'_> {
         if can_remove && self.draw_chance(0.5) {
             nodes.iter().for_each(|node| drop(self.abandon_disk(*node)));
             self.has_lost_contacts = true;
-        } else if can_remove {
+        } else if self.simulation.world.servers.iter().any(|server| server.is_removal_requested) {
+            self.lock_truth().administration.has_hand_off = true;
             self.count("returns of removed nodes");
         }
         self.simulation.world.fabric.set_cut(Cut::default());

@@ -42,6 +42,11 @@ pub async fn run_recovery(simulation: &mut Simulation) {
     });
     driver.prepare_acts().await;
     driver.run_scenario(scenario).await;
+    finish_run(driver).await;
+}
+
+/// Repairs the cluster, and checks what it then serves and says.
+async fn finish_run(mut driver: Driver<'_>) {
     driver.repair_cluster().await;
     let Driver { simulation, load, client, .. } = driver;
     let end_time = simulation.investigator.true_clock.get_wall_time();
@@ -51,3 +56,6 @@ pub async fn run_recovery(simulation: &mut Simulation) {
     }
     simulation.check_records().await;
 }
+
+#[cfg(test)]
+mod tests;

@@ -70,9 +70,11 @@ fn finds_each_injected_defect() {
         (Defect::DamagedBundle, "P6:", "does not verify"),
         (Defect::UncheckedChange, "P6:", "verifies with a change"),
         (Defect::MissingAuditEntries, "audit:", "is in no entry"),
+        (Defect::FalseGap, "gap:", "no control state was lost"),
     ];
-    for (defect, promise, cause) in cases {
-        let violations = run_variant(0, Variant { defect: Some(defect), ..Variant::default() }).violations;
+    let outcomes =
+        run_in_parallel(cases.map(|(defect, ..)| (0, Variant { defect: Some(defect), ..Variant::default() })));
+    for ((defect, promise, cause), Outcome { violations, .. }) in cases.into_iter().zip(outcomes) {
         let is_expected = |violation: &String| violation.starts_with(promise) && violation.contains(cause);
         assert!(violations.iter().any(is_expected), "{defect:?} gave {violations:?}");
     }

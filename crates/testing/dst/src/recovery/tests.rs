@@ -1,0 +1,81 @@
+//! Shows that each check of a recovery run finds a defect, on a fixed schedule without ordinary faults.
+
+use std::time::Duration;
+
+use cbb_format::NANOSECONDS_PER_SECOND;
+
+use super::driver::{Driver, RetentionRule};
+use super::finish_run;
+use crate::fleet::EVENT_TYPES;
+use crate::investigator::{Defect, Question, Route};
+use crate::run::{Outcome, Variant, run_schedule};
+use crate::simulation::{Setup, Simulation};
+use crate::truth::START_TIME;
+
+/// Applies retention around a hold, and then rolls all nodes back to before an enrolment and two revocations.
+async fn run_fixed_schedule(simulation: &mut Simulation) {
+    let mut driver = Driver::new(simulation, false);
+    (driver.load.fault_probability, driver.load.question_probability) = (0.0, 0.002);
+    driver.prepare_acts().await;
+    driver.retention_rule = Some(RetentionRule { event_type: Some(EVENT_TYPES[0]), max_age_seconds: 1 });
+    driver.run_load(Duration::from_secs(5)).await;
+    driver.apply_retention().await.unwrap();
+    let now = driver.get_time();
+    driver.hold_window(now - NANOSECONDS_PER_SECOND / 2..=now, "case".into()).await.unwrap();
+    driver.run_load(Duration::from_secs(4)).await;
+    driver.apply_retention().await.unwrap();
+    let (lost_since, nodes) = (driver.get_time(), 0..driver.simulation.world.servers.len());
+    let images = nodes.clone().map(|node| (node, driver.get_server(node).take_image(0))).collect();
+    driver.enroll_new_robot().await.unwrap();
+    driver.revoke_robot(0).await.unwrap();
+    driver.run_load(Duration::from_secs(3)).await;
+    driver.revoke_token().await.unwrap();
+    let question = Question::new(Route::QueryInParts, START_TIME + 1..=driver.get_time());
+    let check_answer = driver.simulation.investigator.clone().check_answer(question.clone());
+    driver.run_load_during(Duration::from_secs(5), check_answer).await;
+    driver.install_images(images, lost_since);
+    nodes.for_each(|node| driver.get_server(node).switch_on());
+    driver.run_load(Duration::from_secs(5)).await;
+    let check_answer = driver.simulation.investigator.clone().check_answer(question);
+    driver.run_load_during(Duration::from_secs(5), check_answer).await;
+    finish_run(driver).await;
+}
+
+fn run_with_defect(defect: Option<Defect>) -> Outcome {
+    let setup = Setup { has_archive: true, has_witness: true, has_other_site: true, late_robot_count: 1 };
+    run_schedule(1, Variant { defect, ..Variant::default() }, setup, run_fixed_schedule)
+}
+
+#[test]
+fn recovers_everything_after_a_rollback_of_all_nodes() {
+    let outcome = run_with_defect(None);
+    assert_eq!(outcome.violations, [""; 0]);
+    let counters = [
+        "lost acts in a gap",
+        "imported entries",
+        "events that must stay expired",
+        "held events past their age",
+        "witnessed final exports",
+    ];
+    counters.into_iter().for_each(|name| assert!(outcome.counts[name] > 0, "the run has no {name}"));
+}
+
+#[test]
+fn finds_each_injected_defect_of_a_recovery() {
+    let cases = [
+        (Defect::SkippedImports, "every disk is imported"),
+        (Defect::HiddenLoss, "P1: the stranded"),
+        (Defect::UnmarkedEvents, "is not marked"),
+        (Defect::AcceptedTokens, "accepts a token"),
+        (Defect::MissingHolds, "lacks Act { kind: Hold"),
+        (Defect::MissingGaps, "and reports []"),
+        (Defect::RevivedPayloads, "retention: the expired"),
+        (Defect::IgnoredHolds, "is_held=true"),
+        (Defect::MissingCosignatures, "does not verify with the witness"),
+    ];
+    let threads = cases.map(|(defect, _)| std::thread::spawn(move || run_with_defect(Some(defect))));
+    for ((defect, cause), thread) in cases.into_iter().zip(threads) {
+        let violations = thread.join().unwrap().violations;
+        assert!(violations.iter().any(|violation| violation.contains(cause)), "{defect:?} gave {violations:?}");
+    }
+}
