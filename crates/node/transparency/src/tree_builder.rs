@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::{ControlState, History};
-use cbb_format::{Seal, Segment, SequenceRange, SequenceSet, ShardId, StreamKey, Summary};
+use cbb_format::limits::MAX_LEAF_SPAN_NS;
+use cbb_format::{Seal, Segment, SequenceRange, SequenceSet, ShardId, StreamKey, Summary, SummaryFlags};
 use cbb_platform::WorkClass;
 use cbb_storage::{Store, StoreError, StreamStatus};
 use futures::{StreamExt, stream};
@@ -271,6 +272,37 @@ fn find_unlogged_ranges(
     (!unlogged.is_empty()).then_some((status, held, unlogged))
 }
 
+/// Returns `sequences` with the segments that can share a leaf with the start of a fork in `sequences`.
+///
+/// Such a leaf ends in the first branch, and a verifier can link the common segments to either branch. For example, the
+/// leaf 2 to 13 proves nothing about a run that has 2 and 3 and then another 4. So 2 and 3 get a leaf of their own.
+async fn add_fork_prefixes(
+    store: &Store,
+    stream: &StreamKey,
+    held: &BranchLevels,
+    sequences: &SequenceSet,
+) -> Result<SequenceSet, StoreError> {
+    let mut extended = sequences.clone();
+    let fork_starts = held.0.iter().skip(1).flat_map(SequenceSet::get_ranges).map(|range| range.first);
+    for last in
+        Vec::from_iter(fork_starts.filter(|first| sequences.contains(*first)).filter_map(|it| it.checked_sub(1)))
+    {
+        let Some(end) = store.read_summaries(stream, SequenceRange::new(last, last)).await?.pop().map(|it| it.last)
+        else {
+            continue;
+        };
+        let starts_earlier = move |it: &Summary| {
+            it.first.boot != end.boot || end.monotonic_time.saturating_sub(it.first.monotonic_time) > MAX_LEAF_SPAN_NS
+        };
+        let block = store.find_last_block(stream, SequenceRange::new(0, last), starts_earlier).await?;
+        let first = block.map_or(0, |block| block.range.sequences.first);
+        let summaries = store.read_summaries(stream, SequenceRange::new(first, last)).await?;
+        let prefix = summaries.iter().filter(|it| !starts_earlier(it) && !it.flags.intersects(SummaryFlags::EXPIRED));
+        prefix.for_each(|summary| extended.insert(summary.range.sequences));
+    }
+    Ok(extended)
+}
+
 /// Like [`read_leaves`], but leaves the archived `sequences` to a later tree if they cannot be read.
 async fn read_available_leaves(
     store: &Store,
@@ -278,7 +310,11 @@ async fn read_available_leaves(
     held: BranchLevels,
     sequences: SequenceSet,
 ) -> Result<StreamProgress, StoreError> {
-    let result = read_leaves(store, status.clone(), held.clone(), sequences.clone()).await;
+    let read_with_prefixes = async {
+        let sequences = add_fork_prefixes(store, &status.key, &held, &sequences).await?;
+        read_leaves(store, status.clone(), held.clone(), sequences).await
+    };
+    let result = read_with_prefixes.await;
     let Err(error) = result else { return result };
     let hot_sequences = sequences.subtract(&store.get_archived_sequences(&status.key));
     if hot_sequences.is_empty() || hot_sequences == sequences {
@@ -395,6 +431,24 @@ mod tests {
     use cbb_storage::{Priority, StoreConfig};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn segments_before_a_fork_get_a_leaf_that_ends_in_no_branch() {
+        let (disk, chain) = (MemoryFileSystem::default(), TestChain::generate(1, 30));
+        let config = StoreConfig { reserved_disk_bytes: 0, ..StoreConfig::new("/store") };
+        let store = Store::open(create_memory_platform(&disk, 1), config).await.unwrap();
+        store.insert(chain.build_records(5), Priority::Bulk).await.unwrap();
+        let logged = get_held_levels(&store.list_streams(chain.stream.robot)[0]);
+        let mut fork = chain.fork_at(10);
+        fork.extend_to(15);
+        store.insert(vec![fork.build_record(10, 14)], Priority::Bulk).await.unwrap();
+
+        let rows = [(chain.stream, StreamLeaves { stream: chain.stream, logged, leaves: Vec::new() })].into();
+        let status = store.list_streams(chain.stream.robot).remove(0);
+        let (status, held, unlogged) = find_unlogged_ranges(status, &rows, &BTreeMap::new()).unwrap();
+        let leaves = read_available_leaves(&store, status, held, unlogged).await.unwrap().leaves;
+        assert!(leaves.iter().any(|leaf| leaf.sequences.last == 9), "{leaves:?}");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn block_that_is_discarded_after_listing_stays_unlogged() {
