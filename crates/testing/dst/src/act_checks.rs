@@ -100,10 +100,10 @@ impl AnswerCheck<'_> {
                 ActKind::Enrollment { robot, chain, .. } => robot == event.robot && chain != event.token.chain,
                 _ => false,
             });
-            let is_later = |time| {
-                administration.has_hand_off
-                    || event.saved_at.is_none_or(|saved_at| saved_at > time - CLUSTER_TIME_ERROR_NS)
-            };
+            // A robot resends what a disaster has stranded, and that copy arrives after the revocation.
+            let can_be_resent = administration.has_hand_off || self.truth.is_stranded(event, self.asked_at);
+            let is_later =
+                |time| can_be_resent || event.saved_at.is_none_or(|saved_at| saved_at > time - CLUSTER_TIME_ERROR_NS);
             if is_marked && !revocations.clone().any(|act| is_later(act.requested_at)) {
                 return Err(format!("revocation: {} is marked, and was saved before it", describe_event(event)));
             }
