@@ -88,6 +88,16 @@ mod tests {
     use super::*;
     use crate::testing::open_store_with;
 
+    /// A node that starts with a stale registry has no confirmed clock yet, and a robot that booted offline has no estimate.
+    #[test]
+    #[should_panic(expected = "the record gives coverage")]
+    fn known_issue_record_without_a_receipt_or_an_estimate_precedes_every_revocation() {
+        let chain = TestChain::generate(1, 10);
+        let summary = chain.build_record(5, 9).get_summary().clone();
+        let summary = Summary { received_at: Timestamp::MAX, time_estimate: None, ..summary };
+        assert!(is_received_after(&summary, chain.get_time(0)), "the record gives coverage");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn finds_late_records_of_the_revoked_key_in_the_store() {
         let chain = TestChain::generate(1, 200);

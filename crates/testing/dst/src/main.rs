@@ -51,11 +51,7 @@ fn main() -> ExitCode {
         .init();
     let (started_count, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
     let totals = Mutex::new(BTreeMap::<&str, u64>::new());
-    let variant = cbb_dst::Variant {
-        is_extended: arguments.extended,
-        is_recovery_enabled: arguments.only_recovery,
-        defect: None,
-    };
+    let variant = cbb_dst::Variant { is_extended: arguments.extended, defect: None };
     let run_seeds = || {
         while failure_count.load(Ordering::Relaxed) < arguments.max_failures
             && let Some(index) =

@@ -37,7 +37,6 @@ const ANCHORING_DURATION: Duration = Duration::from_secs(5);
 pub struct Variant {
     /// Adds searches, counts and explanations during the faults, further faults, an operator, an archive, and a final comparison of all routes.
     pub is_extended: bool,
-    pub is_recovery_enabled: bool,
     /// Is in every answer, to show that the checks find it.
     pub defect: Option<Defect>,
 }
@@ -72,7 +71,7 @@ pub fn run_seed(seed: u64) -> Outcome {
 
 /// Like [`run_seed`], with `variant`.
 pub fn run_variant(seed: u64, variant: Variant) -> Outcome {
-    if is_recovery_seed(seed) && !variant.is_extended && variant.is_recovery_enabled {
+    if is_recovery_seed(seed) && !variant.is_extended {
         return run_schedule(seed, variant, draw_setup(seed), run_recovery);
     }
     let setup = Setup { has_archive: variant.is_extended, has_other_site: variant.is_extended, ..Setup::default() };

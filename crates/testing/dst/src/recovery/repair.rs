@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cbb_api::operations::{NODES_PATH, NodeList};
 use cbb_api::{Client, Request};
+use cbb_evidence::Reason;
 use cbb_format::FindingKind;
 use cbb_platform::{Clock, MemoryFileSystem};
 use cbb_server::import::{ImportError, import_directory};
@@ -116,6 +117,8 @@ async fn check_served_events(simulation: &Simulation, end_time: i64) -> Result<(
         if let Some(error) = listing.witness_error {
             return Err(format!("P6: the bundle of {site} does not verify with the witness: {error}"));
         }
+        let lost_count = listing.summary.incomplete.iter().filter(|span| span.reason == Reason::RecorderLoss).count();
+        investigator.truth.lock().count("lost spans after the imports", lost_count);
         hashes.extend(listing.events.iter().map(|event| event.hash));
     }
     let mut truth = investigator.truth.lock();

@@ -61,9 +61,16 @@ fn recovers_everything_after_a_rollback_of_all_nodes() {
 }
 
 #[test]
+#[should_panic(expected = "a recovered span is still called lost")]
+fn known_issue_revoked_robot_keeps_recorder_loss_after_its_events_are_imported() {
+    let span_count = run_with_defect(None).counts["lost spans after the imports"];
+    assert_eq!(span_count, 0, "a recovered span is still called lost");
+}
+
+#[test]
 fn finds_each_injected_defect_of_a_recovery() {
     let cases = [
-        (Defect::SkippedImports, "every disk is imported"),
+        (Defect::SkippedImports, "lacks the acknowledged"),
         (Defect::HiddenLoss, "P1: the stranded"),
         (Defect::UnmarkedEvents, "is not marked"),
         (Defect::AcceptedTokens, "accepts a token"),

@@ -1,6 +1,6 @@
 //! A quick, fixed set of seeds.
 
-use cbb_dst::{Defect, Outcome, Variant, run_seed, run_variant};
+use cbb_dst::{Defect, Outcome, Variant, is_recovery_seed, run_seed, run_variant};
 
 /// Returns the outcome of each of `runs`, which run side by side.
 fn run_in_parallel(runs: impl IntoIterator<Item = (u64, Variant)>) -> Vec<Outcome> {
@@ -41,13 +41,37 @@ fn keeps_every_promise_in_extended_seeds_10_to_24() {
         "robot overflows",
         "robot shutdowns",
     ];
-    for outcome in run_in_parallel((10..25).map(|seed| (seed, Variant { is_extended: true, ..Variant::default() }))) {
+    for outcome in run_in_parallel((10..25).map(|seed| (seed, Variant { is_extended: true, defect: None }))) {
         let seed = outcome.seed;
         assert_eq!(outcome.describe_failure(), None);
         assert!(outcome.counts["explanations"] > 0, "seed {seed} explained nothing");
         missing_counters.retain(|name| outcome.counts.get(name).is_none_or(|count| *count == 0));
     }
     assert!(missing_counters.is_empty(), "no seed had {missing_counters:?}");
+}
+
+#[test]
+fn keeps_every_promise_in_recovery_seeds_23_to_63() {
+    let outcomes =
+        run_in_parallel((23..64).filter(|seed| is_recovery_seed(*seed)).map(|seed| (seed, Variant::default())));
+    outcomes.iter().for_each(|outcome| assert_eq!(outcome.describe_failure(), None));
+    let counters = [
+        "acts in a lost period",
+        "expired entries",
+        "holds",
+        "imported entries",
+        "key revocations",
+        "nodes declared lost",
+        "rejected connections",
+        "restores",
+        "rollbacks of data directories",
+        "rollbacks of machines",
+        "token revocations",
+        "witnessed final exports",
+    ];
+    for name in counters {
+        assert!(outcomes.iter().any(|outcome| outcome.counts.get(name) > Some(&0)), "no seed had {name}");
+    }
 }
 
 #[test]
@@ -84,7 +108,7 @@ fn finds_each_injected_defect() {
 fn finds_a_search_that_lacks_matches() {
     for (defect, cause) in [(Defect::ShortSearch, "is missing"), (Defect::ZeroCount, "count=")] {
         // A run owes no match if its faults leave every searched robot incomplete.
-        let variant = Variant { is_extended: true, defect: Some(defect), ..Variant::default() };
+        let variant = Variant { is_extended: true, defect: Some(defect) };
         let mut violations = (0..10).flat_map(|seed| run_variant(seed, variant).violations);
         assert!(violations.any(|it| it.starts_with("search:") && it.contains(cause)), "no seed found {defect:?}");
     }
@@ -94,7 +118,7 @@ fn finds_a_search_that_lacks_matches() {
 fn equal_seeds_give_equal_traces() {
     let outcome = run_seed(100);
     assert_eq!(outcome, run_seed(100));
-    let variant = Variant { is_extended: true, ..Variant::default() };
+    let variant = Variant { is_extended: true, defect: None };
     assert_eq!(run_variant(100, variant), run_variant(100, variant));
     assert_ne!(outcome.trace_digest, run_seed(101).trace_digest);
 }
