@@ -123,8 +123,16 @@ impl AnswerCheck<'_> {
     fn check_expiry(&self, positions: &Positions) -> Result<(), String> {
         let administration = &self.truth.administration;
         let can_be_lost = |known_at: i64| {
-            let mut disasters = administration.iter_open_disasters(self.asked_at);
-            disasters.any(|it| known_at >= it.lost_since && administration.iter_passes().any(|pass| it.can_lose(pass)))
+            let is_open = administration.iter_open_disasters(self.asked_at).next().is_some();
+            administration.disasters.iter().any(|disaster| {
+                // An import adds no expiry set beside a hold that the set's history did not know.
+                let has_later_hold = (administration.acts.iter()).any(|act| {
+                    matches!(act.kind, ActKind::Hold { .. }) && !act.is_confirmed_before(disaster.lost_since)
+                });
+                (is_open || has_later_hold)
+                    && known_at >= disaster.lost_since
+                    && administration.iter_passes().any(|pass| disaster.can_lose(pass))
+            })
         };
         let revived = administration.expired_events.iter().find(|(index, known_at)| {
             positions[**index].is_some_and(|position| self.listing.events[position].payload.is_some())

@@ -171,11 +171,15 @@ impl AnswerCheck<'_> {
         let is_knowable = |event: &TrueEvent| {
             self.was_saved(event) || !(self.truth.has_abandoned_history(robot) || self.can_lack_chain(event))
         };
+        // The open end of a revoked key's chain also stands for the deleted entries in it.
+        let is_deletion = |reason| {
+            reason == Reason::Expired || (reason == Reason::NotSealed && self.truth.administration.is_revoked(robot))
+        };
         let is_named = |event: &TrueEvent| {
             let can_lack = |span: &MissingSpan| {
                 !self.was_saved(event)
                     || span.reason == Reason::ReplicasUnavailable
-                    || (span.reason == Reason::Expired && self.truth.can_lack_header(event))
+                    || (is_deletion(span.reason) && self.truth.can_lack_header(event))
             };
             // Spans are clipped to the window, and the pose in force can be older.
             let time = event.time.max(summary.from);

@@ -333,6 +333,7 @@ impl Driver<'_> {
             if can_remove {
                 self.get_server(node).is_removal_requested = true;
                 can_remove = self.change_membership(node, MembershipAction::Remove).await.is_some();
+                self.unconfirmed_removal = (!can_remove).then_some(node);
             }
         }
         let removal_time = self.get_time();

@@ -40,6 +40,8 @@ pub struct Driver<'a> {
     pub abandoned_disks: Vec<MemoryFileSystem>,
     /// Whether a robot can be left with no address or key of a running node.
     pub has_lost_contacts: bool,
+    /// The index of the node whose removal was requested without success.
+    pub unconfirmed_removal: Option<usize>,
     /// The time of the last restore, or `i64::MIN`.
     pub restored_at: i64,
     next_step_at: Instant,
@@ -63,6 +65,7 @@ impl<'a> Driver<'a> {
             old_spool: None,
             abandoned_disks: Vec::new(),
             has_lost_contacts: false,
+            unconfirmed_removal: None,
             restored_at: i64::MIN,
             next_step_at: Instant::now(),
         }

@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cbb_api::operations::{NODES_PATH, NodeList};
-use cbb_api::{Client, Request};
+use cbb_api::Client;
 use cbb_evidence::Reason;
 use cbb_format::FindingKind;
 use cbb_platform::{Clock, MemoryFileSystem};
@@ -31,7 +30,7 @@ impl Driver<'_> {
     pub async fn repair_cluster(&mut self) {
         self.suspend_faults();
         self.load.question_probability /= 2.0;
-        self.run_load_until(Self::note_removals).await;
+        self.run_load_until(Self::note_removal).await;
         self.run_load_until(async |driver| driver.check_lost_acts().await).await;
         let (mut disks, defect) = (std::mem::take(&mut self.abandoned_disks), self.simulation.investigator.defect);
         disks.shuffle(&mut self.simulation.random);
@@ -48,15 +47,15 @@ impl Driver<'_> {
         }
     }
 
-    /// Learns which of the requested removals have taken effect.
-    async fn note_removals(&mut self) -> Result<(), String> {
-        if self.simulation.world.servers.iter().all(|server| !server.is_removal_requested) {
-            return Ok(());
-        }
-        let list: NodeList = self.send_request(Request::get(NODES_PATH)).await.ok_or("no node lists the members")?;
-        for (index, server) in self.simulation.world.servers.iter_mut().enumerate() {
-            server.is_removal_requested &= list.nodes.iter().all(|node| node.name != format_node_name(index));
-        }
+    /// Learns whether a removal that reported no success has taken effect.
+    async fn note_removal(&mut self) -> Result<(), String> {
+        let Some(index) = self.unconfirmed_removal else { return Ok(()) };
+        let member =
+            self.simulation.world.iter_members().find_map(|server| server.get_node()).ok_or("no member runs")?;
+        let confirmation = self.run_load_during(RECOVERY_TIMEOUT, member.control.confirm_version()).await;
+        confirmation.and_then(Result::ok).ok_or("the members have no leader")?;
+        self.get_server(index).is_removal_requested =
+            member.control.get_state().nodes.get_by_name(&format_node_name(index)).is_none();
         Ok(())
     }
 
