@@ -81,7 +81,7 @@ pub enum Defect {
     RevivedPayloads,
     /// Held events lack their payloads.
     IgnoredHolds,
-    /// The verifier sees too few cosignatures.
+    /// No node reaches the witness.
     MissingCosignatures,
 }
 
@@ -231,7 +231,6 @@ impl Investigator {
     fn read_bundle(&self, mut bundle: Vec<u8>, nonce: usize) -> Result<Listing, ReadError> {
         let options = DecodeOptions { keep_payloads: true, verify_seals: true };
         let mut trust_root = self.trust_root.lock().clone();
-        trust_root.log.witness_threshold += usize::from(matches!(self.defect, Some(Defect::MissingCosignatures)));
         let verify_with =
             |bytes: &[u8], root: &TrustRoot| verify_bundle(Bytes::copy_from_slice(bytes), root, options, &Serial);
         let (offset, mask) = (nonce % bundle.len(), 1 << (nonce % 7));

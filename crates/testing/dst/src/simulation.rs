@@ -24,7 +24,7 @@ use crate::http::create_client;
 use crate::investigator::{Defect, Investigator, Question, Route};
 use crate::load::Load;
 use crate::machine::Machine;
-use crate::network::{Fabric, INVESTIGATOR_HOST, WITNESS_HOST};
+use crate::network::{Cut, Fabric, INVESTIGATOR_HOST, WITNESS_HOST};
 use crate::site::{OTHER_SITE, Reporting, SITE, ZONES, describe_site};
 use crate::truth::{START_TIME, SharedTruth};
 use crate::witness::SimulatedWitness;
@@ -85,6 +85,9 @@ impl Simulation {
         };
         let (archive, witness) =
             (setup.has_archive.then(MemoryFileSystem::default), setup.has_witness.then(start_witness));
+        if matches!(defect, Some(Defect::MissingCosignatures)) {
+            fabric.set_cut(Cut { hosts: [WITNESS_HOST].into(), ..Cut::default() });
+        }
         let services = Services { archive, witness };
         let servers = start_servers(machines, identities, &state, &services).await;
         robots.iter_mut().for_each(SimulatedRobot::boot);

@@ -116,9 +116,9 @@ fn finds_a_search_that_lacks_matches() {
 
 #[test]
 fn equal_seeds_give_equal_traces() {
-    let outcome = run_seed(100);
-    assert_eq!(outcome, run_seed(100));
-    let variant = Variant { is_extended: true, defect: None };
-    assert_eq!(run_variant(100, variant), run_variant(100, variant));
-    assert_ne!(outcome.trace_digest, run_seed(101).trace_digest);
+    let (plain, extended) = (Variant::default(), Variant { is_extended: true, defect: None });
+    let runs = [(100, plain), (100, extended), (103, plain)];
+    let outcomes = run_in_parallel([runs, runs].concat());
+    assert_eq!(outcomes[..3], outcomes[3..]);
+    assert_ne!(outcomes[0].trace_digest, run_seed(101).trace_digest);
 }

@@ -1,0 +1,69 @@
+# Recovery runs of the deterministic simulation
+
+## The problem
+
+At bad920cf the simulation damaged one disk at a time. It never restored, removed, declared lost, revoked or held, and had no witness.
+Every known bug of recovery had therefore been found by hand, and the new mechanisms (eras and gaps, import, the expiry set,
+attested audit periods, the witness that reads leaves) had no test of their combinations.
+
+## The design
+
+- **A sequential schedule over a running load.** A disaster is a script of awaits, and each await runs the steps of the load
+  (`Driver::run_load_during`). The alternative, disasters as further faults of the injector, needs a state machine for each script and a
+  shared `World`. I did not build it. The cost of the script is that a disaster never starts inside an act, except after a timeout.
+- **One seed in four**, chosen by the remainder and not by a draw, so that the other seeds keep their schedules.
+- **The checks come from the promises.** They were written before the mechanisms landed. They read the HTTP API and the run's record, and read a
+  node's state only for preconditions (who votes, who knows a revocation), findings and third copies.
+- **A robot is a name.** A namesake `NAME~PREFIX` is folded into its name for the checks of coverage. That is lenient, since the span of
+  one can excuse the other. The last check compares hashes, and needs no name.
+- **Every acknowledged event counts as stranded** from a disaster until the repair. My first version started at the snapshot, but a shard move
+  in the lost period can leave an older event only on abandoned disks.
+- **The archive is now behind the simulated network**, so a cut-off warehouse can lack it. A node without an archive has its cold tier on its simulated
+  disk. Before, that tier was on the real file system, so no run without an archive could apply retention.
+
+## What the runs showed before the fixes
+
+On 57591f30, which had none of the mechanisms except the audit periods, 33 of the first 60 recovery seeds failed.
+
+| Failure | Seeds |
+|---|---|
+| An expired payload is served. Some of these were my check's error; see below | 15 |
+| Acknowledged events are never served, or their robot never connects. There was no import to call | 9 |
+| A revoked token works after a rollback or a restore, and nothing reports that | 3 |
+| Events of nodes that were declared lost are `not_sealed` | 2 |
+| A confirmed answer omits an enrolled robot after a rollback or a restore | 2 |
+| The same for a robot that was enrolled again, which my check should have excused | 1 |
+| A voter that was not rolled back panics in the Raft library | 1 |
+
+Ordinary seed 20 showed a new bug of the audit periods: a node with a full disk had an
+entry on one peer only, that peer lost its disk, and the period was attested.
+
+## What they showed in the new mechanisms
+
+Nearly all need a robot that boots from an old image, which no test of a single mechanism had.
+
+- A fork's new branch was not listed after retention had deleted the same sequences, and was not imported if the cluster had the other branch.
+- An import did not add the disk's expiry set.
+- No export verified with a witness if the shorter branch of a fork was linked to the common segments. Their only leaf ended in the
+  other branch. The tree builder now logs the 2.5 s before a fork again. The other option, to link common segments to every branch, changes a rule of
+  both verifiers, and would not help the bundles of earlier verifiers. My first guess was the revocation in those seeds; it only ended the branch.
+- With five voters, two rolled-back disks can lose a commit unnoticed. The limit had been stated for most voters.
+
+## Errors of my checks
+
+- An event does not expire at its own age, but with its block, up to `max_log_age_ms` later. One without a confirmed receipt ages from the first pass.
+- Entries of a revoked key fork nothing.
+- Two equal requests competed for one audit entry, and the one in an unverified period took it.
+- A removed node still lists itself as a member.
+- `UnhandledPanic::ShutdownRuntime` aborted the whole process with a second panic in a destructor. A panic hook now records the panic for its seed.
+
+## Planted bugs
+
+The seven new defects of `scripts/planted-bugs` were built into one binary, each behind an environment variable, to save six builds. The first
+recovery seed with the expected violation was: no gap 63, short import 3, no token revocations 23, no read filter 7, ignored holds 15, attested
+downtime 23, wrong first version 7. The script itself was not run.
+
+## Cost
+
+On a machine that was fully loaded by other builds, in the `fast` profile: 200 seeds of the other kinds took 3.1 s of CPU each, and 500 recovery seeds 2.4 s each.
+The dev profile takes about twice that. A recovery run is longer, but has fewer events and no burst.
