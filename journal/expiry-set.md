@@ -48,3 +48,10 @@ entries if the set has them, and states them as expired. The test is
 A write-ahead log was reused without truncation, so the end of one long log survived any number of shorter ones, and an idle
 node kept its spare log for ever. A flushed log is now truncated to its own length, and removed if it is not reused within `max_log_age`.
 That costs one more sync per log, and new blocks for a log that is longer than its predecessor. Neither was measured.
+
+## A wrong time after an old image
+
+Recovery seed 443: an old image forked inside deleted sequences, with an HLC below that of the original's remaining entries. The evaluator joined
+both as one branch with a hole, carried the new beacon across it, and dated the original's entries from their receipt to that beacon, which
+excludes their true time. Each side of such a hole now keeps its own proven bounds too. The intervals are correct but wide, and the answer
+reports a recorder clock anomaly instead of a fork, until the two branches have a sequence in common.

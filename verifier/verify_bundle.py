@@ -1431,6 +1431,30 @@ def carry_across_boots(boots: list[Boot], start: ChainStart) -> None:
             earlier.inherit_bounds(Anchor(earlier.entries[-1].monotonic_time, bounds), "unanchored")
 
 
+def widen_contradicting_runs(entries: list[Entry], intervals: list[Interval]) -> list[int]:
+    """Widen `intervals` around each hole whose sides contradict; return the indexes now proven."""
+    joint = compute_proven_bounds(entries)
+    holes = [
+        index
+        for index, (previous, entry) in enumerate(pairwise(entries), start=1)
+        if entry.predecessor is None and joint[previous].earliest > joint[entry].latest
+    ]
+    widened = []
+    for start, end in pairwise([0, *holes, len(entries)] if holes else []):
+        for index, (entry, own) in enumerate(
+            compute_proven_bounds(entries[start:end]).items(), start
+        ):
+            if own != joint[entry]:
+                earliest = min(own.earliest, joint[entry].latest, intervals[index].earliest)
+                latest = max(own.latest, joint[entry].earliest, intervals[index].latest)
+                intervals[index] = Interval(earliest, latest)
+                widened.append(index)
+    earliest_times = list(accumulate((it.earliest for it in reversed(intervals)), min))
+    latest_times = list(accumulate((it.latest for it in intervals), max))
+    intervals[:] = map(Interval, reversed(earliest_times), latest_times)
+    return widened
+
+
 def assign_times(branch: Branch, robot: Robot, header: Header) -> None:
     entries, record = branch.ancestors + branch.entries, robot.record
     proven_bounds = compute_proven_bounds(entries)
@@ -1465,6 +1489,8 @@ def assign_times(branch: Branch, robot: Robot, header: Header) -> None:
         if (latest := intervals[following].latest) < intervals[index].latest:
             intervals[index] = Interval(intervals[index].earliest, latest)
             bases[index] = max(bases[index], bases[following], key=TIME_BASES.index)
+    for index in widen_contradicting_runs(entries, intervals) if header.version > 3 else []:
+        bases[index] = "proven"
     for index, entry in enumerate(branch.entries, start=len(branch.ancestors)):
         entry.time, entry.time_basis = intervals[index], bases[index]
         entry.proven_time = proven_bounds[entry]

@@ -29,6 +29,8 @@ pub struct ClockPolicy {
     /// Whether every anchor of a boot bounds all of its entries, as before version 3 of the bundle. Otherwise only
     /// the anchor entries next to an entry do, so that its bounds do not depend on how much of the chain is loaded.
     pub carries_distant_anchors: bool,
+    /// Whether a proven bound crosses a hole although the other side contradicts it, as before version 4 of the bundle.
+    pub trusts_order_across_holes: bool,
     /// What the chain's own entries do not show.
     pub chain_start: ChainStart,
 }
@@ -59,6 +61,7 @@ impl ClockPolicy {
             earliest_plausible_time: enrolled_at,
             trusts_wall_clock: false,
             carries_distant_anchors: false,
+            trusts_order_across_holes: false,
             chain_start: ChainStart::UNKNOWN,
         }
     }
@@ -258,6 +261,10 @@ pub fn estimate_times(entries: &[ChainEntry], anchors: &[Anchor], policy: &Clock
         timeline.check_shared_clocks(&boots, &shares_clock);
     }
     timeline.tighten_along_chain();
+    if !policy.trusts_order_across_holes && timeline.anomalies.iter().any(|it| it.cause == AnomalyCause::RecorderClock)
+    {
+        timeline.widen_contradicting_runs(entries, anchors);
+    }
     // Boot 0 only creates the chain, which may be long before its enrolment.
     timeline
         .anomalies
@@ -556,6 +563,38 @@ impl Timeline {
             {
                 self.anomalies.push(ClockAnomaly { indexes: boot.get_indexes(), cause });
             }
+        }
+    }
+
+    /// Widens the entries whose proven bounds cross a hole at which an earlier beacon exceeds a later receipt. The two sides
+    /// can be branches of a fork whose common sequences retention has deleted, so each entry needs the bounds of its own side.
+    fn widen_contradicting_runs(&mut self, entries: &[ChainEntry], anchors: &[Anchor]) {
+        let joint = get_proven_times(entries.len(), anchors);
+        let is_contradicted = |index: &usize| {
+            !entries[*index].is_linked && joint[index - 1].proven.earliest > joint[*index].proven.latest
+        };
+        let mut start = 0;
+        for end in (1..entries.len()).filter(is_contradicted).chain([entries.len()]) {
+            let [first, last] = [start, end].map(|index| anchors.partition_point(|anchor| anchor.index < index));
+            let own_anchors =
+                Vec::from_iter(anchors[first..last].iter().map(|it| Anchor { index: it.index - start, ..*it }));
+            for (index, own) in (start..end).zip(get_proven_times(end - start, &own_anchors).iter()) {
+                if own.proven != joint[index].proven {
+                    let (time, own, joint) = (&mut self.times[index], own.proven, joint[index].proven);
+                    let earliest = own.earliest.min(joint.latest).min(time.interval.earliest);
+                    let interval = Interval::new(earliest, own.latest.max(joint.earliest).max(time.interval.latest));
+                    *time = EntryTime { interval, proven: interval, basis: TimeBasis::Proven };
+                }
+            }
+            start = end;
+        }
+        for index in (1..entries.len()).rev() {
+            let (next, interval) = (self.times[index].interval, &mut self.times[index - 1].interval);
+            interval.earliest = interval.earliest.min(next.earliest);
+        }
+        for index in 1..entries.len() {
+            let (previous, interval) = (self.times[index - 1].interval, &mut self.times[index].interval);
+            interval.latest = interval.latest.max(previous.latest);
         }
     }
 

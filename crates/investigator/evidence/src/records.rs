@@ -151,6 +151,7 @@ impl RobotRecord {
         ClockPolicy {
             trusts_wall_clock: header.version == BundleVersion::V1,
             carries_distant_anchors: header.version < BundleVersion::V3,
+            trusts_order_across_holes: header.version < BundleVersion::V4,
             ..ClockPolicy::new(header.site.clock_error_bound_ns, enrolled_at)
         }
     }

@@ -152,6 +152,45 @@ async fn export_keeps_an_unlogged_fork_inside_a_deleted_leaf() {
 }
 
 #[tokio::test]
+async fn fork_in_deleted_sequences_does_not_date_the_later_entries_of_the_other_branch() {
+    use crate::ingest::raw_robot::{RawRobot, upload_ranges};
+    let cluster = TestCluster::start_with(3, NO_ARCHIVE).await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    let mut fork = robot.clone();
+    robot.record_events(20, "a");
+    upload_ranges(&robot, &[(2, 2), (3, 22)]).await;
+    let selection = "--site plant --from 2000-01-01T00:00:00Z --to 2100-01-01T00:00:00Z";
+    wait_until_logged(&cluster, selection).await;
+    cluster.run("retention set --other-types --max-age 1d").await.assert_success();
+    advance_clocks(&cluster, 2).await;
+    robot.record_events(5, "b");
+    robot.record("brake", b"", |_| ());
+    upload_ranges(&robot, &[(23, 28)]).await;
+    wait_until_logged(&cluster, selection).await;
+    cluster.run("retention apply").await.assert_success();
+    let get_earliest = async |source: &str| {
+        let answer = run_query(&cluster, source).await;
+        let brake = list_events(&answer).into_iter().find(|event| event["type"] == "brake").unwrap();
+        brake["earliest"].as_str().and_then(|time| time.parse::<Timestamp>().ok())
+    };
+    let expected_earliest = get_earliest(selection).await;
+
+    advance_clocks(&cluster, 3).await;
+    let mut connection = fork.connect(0).await;
+    let anchor = wait_until("the node has a confirmed time", async || connection.fetch_anchor(0).await).await;
+    let anchor = cbb_format::system::SystemEvent::Anchor(anchor);
+    // The boot and the HLC precede those of the other branch, so only the times show the fork.
+    fork.record(anchor.get_type(), &anchor.encode(), |header| header.wall_time += 3 * DAY_NS);
+    fork.record("impact", b"1", |header| header.wall_time += 3 * DAY_NS);
+    connection.upload(fork.build_segment(3, 4)).await.unwrap();
+    export_and_verify(&cluster, selection).await;
+    for source in [selection, "--bundle incident.cbb --trust-root root.json"] {
+        assert!(list_types(&run_query(&cluster, source).await["events"]).iter().any(|name| name == "impact"));
+        assert_eq!(get_earliest(source).await, expected_earliest, "{source}");
+    }
+}
+
+#[tokio::test]
 async fn export_verifies_if_one_replica_keeps_the_start_of_a_leaf_that_the_others_have_deleted() {
     use crate::ingest::raw_robot::{RawRobot, upload_ranges};
     let cluster = TestCluster::start_with(3, NO_ARCHIVE).await;

@@ -11,6 +11,7 @@ const POLICY: ClockPolicy = ClockPolicy {
     earliest_plausible_time: START,
     trusts_wall_clock: false,
     carries_distant_anchors: false,
+    trusts_order_across_holes: false,
     chain_start: cbb_causality::ChainStart::UNKNOWN,
 };
 
@@ -238,4 +239,21 @@ fn reports_wall_clock_that_precedes_enrolment_follows_receipt_or_jumps() {
 fn ignores_wall_clock_that_no_receipt_bounds() {
     let timeline = estimate_times(&create_entries(&[(0, START), (SECOND, START + SECOND)]), &[], &POLICY);
     assert_eq!((timeline.times[1].interval, timeline.anomalies), (Interval::UNBOUNDED, vec![]));
+}
+
+#[test]
+fn branch_in_the_deleted_sequences_of_another_does_not_date_it() {
+    let true_times = [100, 101, 1, 2].map(|seconds| START + seconds * SECOND);
+    let mut entries = create_entries(&true_times.map(|time| (time - START, time)));
+    entries.iter_mut().enumerate().for_each(|(index, entry)| entry.is_linked = index % 2 == 1);
+    let anchors = Vec::from_iter(true_times.iter().enumerate().flat_map(|(index, time)| {
+        let monotonic_time = time - START;
+        [Anchor::from_beacon(index, monotonic_time, time - 1), Anchor::from_receipt(index, monotonic_time, time + 1)]
+    }));
+    for trusts_order_across_holes in [false, true] {
+        let times = estimate_times(&entries, &anchors, &ClockPolicy { trusts_order_across_holes, ..POLICY }).times;
+        let is_correct = times.iter().zip(true_times).all(|(time, true_time)| time.interval.contains(true_time));
+        assert_eq!(is_correct, !trusts_order_across_holes, "{times:?}");
+        assert!(times.is_sorted_by_key(|it| it.interval.earliest) && times.is_sorted_by_key(|it| it.interval.latest));
+    }
 }
