@@ -95,11 +95,23 @@ impl Reader {
         selection: Option<Arc<SequenceSet>>,
         max_bytes: usize,
     ) -> Result<RecordPage<T>, StoreError> {
+        self.read_matching_page(stream, move |node| node.matches_branch(branch), sequences, selection, max_bytes).await
+    }
+
+    /// As [`Self::read_page`], for the blocks below the index nodes that satisfy `predicate`.
+    pub async fn read_matching_page<T: RecordPart>(
+        &self,
+        stream: &StreamKey,
+        predicate: impl Fn(&Node) -> bool + Copy + Send + Sync + 'static,
+        sequences: SequenceRange,
+        selection: Option<Arc<SequenceSet>>,
+        max_bytes: usize,
+    ) -> Result<RecordPage<T>, StoreError> {
         let shared_selection = selection.clone();
         let is_selected = move |sequences| shared_selection.as_ref().is_none_or(|it| it.overlaps(sequences));
         let is_block_selected = is_selected.clone();
         let select = move |search: &mut Search<'_>| {
-            let matches = |node: &Node| node.matches_branch(branch) && is_block_selected(node.get_sequences());
+            let matches = |node: &Node| predicate(node) && is_block_selected(node.get_sequences());
             select_blocks::<T>(search, matches, sequences, max_bytes)
         };
         for _ in 0..MAX_ATTEMPTS {

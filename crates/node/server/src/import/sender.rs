@@ -42,6 +42,13 @@ pub(super) fn list_robot_streams(store: &Store, states: &[&ControlState]) -> Vec
     streams
 }
 
+/// The storage tiers from which a range is read.
+#[derive(Clone, Copy)]
+enum Tiers {
+    All,
+    Hot,
+}
+
 /// One import of one store.
 pub(super) struct Sender<'a, C> {
     channel: &'a C,
@@ -118,7 +125,13 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
         let replicas = self.channel.send_request(ImportRequest::Compare(foreign)).await?.replicas;
         let held: SequenceSet = stream.ranges.iter().map(|range| range.sequences).collect();
         let missing = held.subtract(&self.find_saved_sequences(stream, &archived, replicas).await);
-        self.report.known_entries += held.get_count() - missing.get_count();
+        // Another branch of a fork can be on this disk alone, although the archive has its sequences.
+        let saved_count = self.report.saved_entries;
+        for range in archived.get_ranges().iter().filter(|_| stream.is_forked) {
+            self.send_or_omit(&key, *range, Tiers::Hot).await?;
+        }
+        let branch_count = self.report.saved_entries - saved_count;
+        self.report.known_entries += (held.get_count() - missing.get_count()).saturating_sub(branch_count);
         for range in missing.subtract(&archived).get_ranges().iter().chain(missing.intersect(&archived).get_ranges()) {
             self.send_range(&key, *range).await?;
         }
@@ -145,21 +158,48 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
         find_quorum_sequences(&copies)
     }
 
-    async fn send_range(&mut self, key: &StreamKey, mut sequences: SequenceRange) -> Result<(), ImportError> {
+    /// Sends every readable record of `sequences`. An unreadable extent hides no other extent and no hot record.
+    async fn send_range(&mut self, key: &StreamKey, sequences: SequenceRange) -> Result<(), ImportError> {
+        let Some((remainder, error)) = self.send_pages(key, sequences, Tiers::All).await? else { return Ok(()) };
+        let Ok(extents) = self.store.list_extents(key).await else {
+            self.report.add_omission(key, remainder, error);
+            return Ok(());
+        };
+        let ranges = extents.iter().filter_map(|(_, extent)| extent.summary.range.sequences.intersect(&remainder));
+        for range in Vec::from_iter(ranges) {
+            self.send_or_omit(key, range, Tiers::All).await?;
+        }
+        self.send_or_omit(key, remainder, Tiers::Hot).await
+    }
+
+    async fn send_or_omit(&mut self, key: &StreamKey, sequences: SequenceRange, tiers: Tiers) -> Result<(), ImportError> {
+        if let Some((remainder, error)) = self.send_pages(key, sequences, tiers).await? {
+            self.report.add_omission(key, remainder, error);
+        }
+        Ok(())
+    }
+
+    /// Sends `sequences` up to the first page that cannot be read. Returns the sequences from that page on, and the cause.
+    async fn send_pages(
+        &mut self,
+        key: &StreamKey,
+        mut sequences: SequenceRange,
+        tiers: Tiers,
+    ) -> Result<Option<(SequenceRange, StoreError)>, ImportError> {
         loop {
             let version = self.store.get_robot_version(key.robot);
-            let page = match self.store.read_records(key, sequences, PAGE_BYTES).await {
+            let result = match tiers {
+                Tiers::All => self.store.read_records(key, sequences, PAGE_BYTES).await,
+                Tiers::Hot => self.store.read_hot_records(key, sequences, PAGE_BYTES).await,
+            };
+            let page = match result {
                 Ok(page) => page,
-                Err(error) => {
-                    self.report.add_omission(key, sequences, &error);
-                    // The store drops damaged blocks, so the next read passes them.
-                    match matches!(error, StoreError::Corrupt { .. })
-                        && self.store.get_robot_version(key.robot) != version
-                    {
-                        true => continue,
-                        false => return Ok(()),
-                    }
+                // The store drops damaged blocks, so the next read passes them.
+                Err(error @ StoreError::Corrupt { .. }) if self.store.get_robot_version(key.robot) != version => {
+                    self.report.add_omission(key, sequences, error);
+                    continue;
                 }
+                Err(error) => return Ok(Some((sequences, error))),
             };
             let records = Vec::from_iter(page.records.into_iter().filter(|record| !record.is_tombstone()));
             let mut saved: SequenceSet = records.iter().map(|record| record.get_summary().range.sequences).collect();
@@ -177,7 +217,7 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
             }
             let Some(next_sequence) = page.next_sequence else {
                 self.report.saved_entries += saved.intersect(&SequenceSet::from_iter([sequences])).get_count();
-                return Ok(());
+                return Ok(None);
             };
             let page_sequences = SequenceSet::from_iter([SequenceRange::new(sequences.first, next_sequence - 1)]);
             self.report.saved_entries += saved.intersect(&page_sequences).get_count();

@@ -194,6 +194,17 @@ impl Store {
         self.reader.read_records(stream, Some(branch), sequences, max_bytes).await
     }
 
+    /// Like [`Store::read_records`], without the records of extents. It reads no object.
+    pub async fn read_hot_records(
+        &self,
+        stream: &StreamKey,
+        sequences: SequenceRange,
+        max_bytes: usize,
+    ) -> Result<RecordPage, StoreError> {
+        let is_hot = |node: &Node| node.get_layer().is_none_or(|layer| layer.generation == 0);
+        self.reader.read_matching_page(stream, is_hot, sequences, None, max_bytes).await
+    }
+
     /// Whether `inner` ends with an entry of `outer` or with its predecessor, or has expired with it.
     pub async fn is_ancestor(&self, inner: &StoredRecord, outer: &StoredRecord) -> Result<bool, StoreError> {
         crate::branching::is_ancestor(&self.reader, inner, outer).await

@@ -5,7 +5,92 @@ use serde_json::json;
 use super::{destroy_node, enroll_robot, record_event, restore_cluster};
 use crate::harness::{TestCluster, list_field, wait_until};
 use crate::operations::workload::query_site;
+use crate::robot_faults::copy_directory;
 use crate::robot_session::run_agent;
+
+async fn wait_for_copies(cluster: &TestCluster) {
+    wait_until("every replica has the events", async || {
+        (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(())
+    })
+    .await;
+}
+
+/// Moves the data directory of each node to `disk-INDEX`, and restores the cluster on empty ones.
+async fn restore_without_disks(cluster: &TestCluster) {
+    cluster.nodes.stop().await.unwrap();
+    for index in 0..3 {
+        let directory = cluster.nodes.get_node_data_directory(index);
+        std::fs::rename(directory, cluster.get_path(format!("disk-{index}"))).unwrap();
+        std::fs::create_dir(directory).unwrap();
+        destroy_node(cluster, index).await;
+    }
+    restore_cluster(cluster).await;
+}
+
+#[tokio::test]
+async fn import_returns_the_branch_of_a_fork_whose_other_branch_is_archived() {
+    let cluster = TestCluster::start_with(3, "[archive]\ndirectory = '../..'\n").await;
+    enroll_robot(&cluster, "cart").await;
+    cluster.run("backup --output backup").await.assert_success();
+    record_event(&cluster, "cart", "common").await;
+    copy_directory(&cluster.get_path("cart"), &cluster.get_path("image"));
+    // The archived branch is the longer one.
+    for _ in 0..3 {
+        record_event(&cluster, "cart", "archived").await;
+    }
+    wait_for_copies(&cluster).await;
+    cluster.run("archive run --all").await.assert_success();
+    record_event(&cluster, "image", "branch").await;
+    wait_for_copies(&cluster).await;
+    let list_sorted_types = async || {
+        let mut types = Vec::from_iter(list_field(&query_site(&cluster).await["events"], "type").into_iter().map(str::to_owned));
+        types.sort();
+        types
+    };
+    let expected_types = ["archived", "archived", "archived", "branch", "common"];
+    assert_eq!(list_sorted_types().await, expected_types);
+    restore_without_disks(&cluster).await;
+    assert!(!list_sorted_types().await.contains(&"branch".to_owned()));
+
+    for index in 0..2 {
+        cluster.run(&format!("node import disk-{index}")).await.assert_success();
+    }
+    assert_eq!(list_sorted_types().await, expected_types);
+}
+
+#[tokio::test]
+async fn import_of_an_old_disk_revives_no_payload_that_a_later_disk_has_expired() {
+    let cluster = TestCluster::start_with(3, "[archive]\nlocal_compaction = true\n").await;
+    enroll_robot(&cluster, "cart").await;
+    cluster.run("backup --output backup").await.assert_success();
+    run_agent(&cluster, "cart", "", &json!({"type": "scan", "payload": "secret"}).to_string()).await.assert_success();
+    wait_for_copies(&cluster).await;
+    cluster.nodes.stop_node(2).await.unwrap();
+    copy_directory(cluster.nodes.get_node_data_directory(2), &cluster.get_path("old-disk"));
+    cluster.nodes.start_node(2).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    let read_payload = async || {
+        let answer = query_site(&cluster).await;
+        assert_eq!(list_field(&answer["events"], "type"), ["scan"]);
+        answer["events"][0]["payload_base64"].clone()
+    };
+    assert!(read_payload().await.is_string());
+    cluster.run("retention set --type scan --max-age 1s").await.assert_success();
+    wait_until("the payload has expired", async || {
+        cluster.run("retention apply").await.assert_success();
+        read_payload().await.is_null().then_some(())
+    })
+    .await;
+    restore_without_disks(&cluster).await;
+
+    cluster.run("node import old-disk").await.assert_success();
+    // No disk that the cluster has seen knows of the expiry.
+    assert!(read_payload().await.is_string());
+    for disk in ["disk-0", "old-disk"] {
+        cluster.run(&format!("node import {disk}")).await.assert_success();
+        assert_eq!(read_payload().await, json!(null));
+    }
+}
 
 #[tokio::test]
 async fn import_returns_the_registry_and_the_compacted_records_of_a_disk_and_names_its_damage() {
@@ -14,13 +99,8 @@ async fn import_returns_the_registry_and_the_compacted_records_of_a_disk_and_nam
     cluster.run("token create alice --role operator --output alice.toml").await.assert_success();
     cluster.run("backup --output backup").await.assert_success();
     enroll_robot(&cluster, "cart").await;
-    let wait_for_copies = || {
-        wait_until("every replica has the events", async || {
-            (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(())
-        })
-    };
     record_event(&cluster, "cart", "cold").await;
-    wait_for_copies().await;
+    wait_for_copies(&cluster).await;
     cluster.run("archive run --all").await.assert_success();
     let lines = format!("{}\n{}\n", json!({"command": "rotate_key"}), json!({"type": "hot"}));
     run_agent(&cluster, "cart", "", &lines).await.assert_success();
@@ -28,22 +108,15 @@ async fn import_returns_the_registry_and_the_compacted_records_of_a_disk_and_nam
         .run("hold create claim --site plant --from 2020-01-01T00:00:00Z --to 2020-01-02T00:00:00Z")
         .await
         .assert_success();
-    for command in ["robot revoke gate --reason stolen", "token revoke alice"] {
+    let tokens = cluster.run("token list --format json").await.parse_json()["tokens"].take();
+    let token = tokens.as_array().unwrap().iter().find(|token| token["name"] == "alice").unwrap();
+    for command in ["robot revoke gate --reason stolen", &format!("token revoke {}", token["id"].as_str().unwrap())] {
         cluster.run(command).await.assert_success();
     }
-    wait_for_copies().await;
+    wait_for_copies(&cluster).await;
     let expected_events = query_site(&cluster).await["events"].take();
     cluster.run("node import cluster/node-1/data").await.assert_error(2, "stop that node");
-    cluster.nodes.stop().await.unwrap();
-    for index in 0..3 {
-        let directory = cluster.nodes.get_node_data_directory(index);
-        std::fs::rename(directory, cluster.get_path(format!("disk-{index}"))).unwrap();
-        std::fs::create_dir(directory).unwrap();
-    }
-    for index in 0..3 {
-        destroy_node(&cluster, index).await;
-    }
-    restore_cluster(&cluster).await;
+    restore_without_disks(&cluster).await;
 
     cluster.run("--config alice.toml node import disk-0").await.assert_error(1, "role");
     cluster.run("node import cart").await.assert_error(2, "no control state and no records");
