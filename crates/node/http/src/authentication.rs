@@ -90,6 +90,7 @@ pub(crate) type Identification = (Principal, Option<HttpError>);
 
 async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Identification, HttpError> {
     let credential = get_credential(headers)?;
+    state.check_membership()?;
     state.node.wait_for_first_confirmation().await;
     let node = &state.node;
     if let Some(signer) = verify_node_credential(&node.control.get_state(), credential, node.get_wall_time()) {

@@ -20,5 +20,6 @@ async fn get_health() -> StatusCode {
 /// Answers 200 once the node has caught up with its peers, and 503 until then.
 #[utoipa::path(get, path = "/health/ready", tag = "operation", security(()), responses((status = 200)))]
 async fn get_readiness(State(state): State<AppState>) -> Result<StatusCode, HttpError> {
+    state.check_membership()?;
     state.node.is_ready().then_some(StatusCode::OK).ok_or_else(|| HttpError::unavailable("the node is catching up"))
 }

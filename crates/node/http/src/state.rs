@@ -90,6 +90,14 @@ impl AppState {
         }
     }
 
+    /// Returns 503 on a node that has learned of its removal, so that a client asks a member. The node's state stays outdated.
+    pub(crate) fn check_membership(&self) -> Result<(), HttpError> {
+        match self.node.mesh.is_removed() {
+            true => Err(HttpError::unavailable(format!("node {} was removed from the cluster", self.node.id))),
+            false => Ok(()),
+        }
+    }
+
     /// Returns a control state that includes every change committed before the call, or 503.
     pub async fn get_confirmed_state(&self) -> Result<Arc<ControlState>, HttpError> {
         self.node.control.confirm_version_across_election().await?;

@@ -113,6 +113,7 @@ async fn acknowledge_on_removed_nodes() -> (TestCluster, BTreeSet<usize>) {
 /// Returns the name of the import that `cbb status --check` reports.
 async fn find_pending_import(cluster: &TestCluster) -> Option<String> {
     let output = cluster.run("status --check").await;
+    assert!(output.stdout.contains("Robots"), "{output:?}");
     let (_, rest) = output.stdout.split_once("cbb node abandon-import ")?;
     assert_ne!(output.status, 0);
     Some(rest.split_once('`')?.0.to_owned())
@@ -130,7 +131,17 @@ async fn removed_nodes_hand_off_what_they_acknowledged_and_redirect_their_robot(
     for index in &removed {
         cluster.nodes.start_node(*index).await.unwrap();
     }
-    wait_until("the hand-off has ended", async || find_pending_import(&cluster).await.is_none().then_some(())).await;
+    for index in &removed {
+        wait_until("the node has handed off its records", async || {
+            let log = std::fs::read_to_string(cluster.nodes.get_node_log_path(*index)).unwrap();
+            log.contains("has handed off its records").then_some(())
+        })
+        .await;
+        let client = cluster.nodes.client().with_single_endpoint(*index);
+        let error = client.get_json::<serde_json::Value>("/v1/status").await.unwrap_err();
+        assert!(error.to_string().contains("was removed"), "{error}");
+    }
+    wait_until("the import has ended", async || find_pending_import(&cluster).await.is_none().then_some(())).await;
     assert_event_is_served(&cluster).await;
 
     // Like a robot of a warehouse, this one knows only removed nodes.
@@ -183,7 +194,10 @@ async fn robot_ends_the_wait_for_lost_replicas_and_a_later_import_annotates_its_
 
 #[tokio::test]
 async fn abandoned_import_of_lost_replicas_becomes_a_finding() {
-    let (cluster, _) = remove_two_replicas(false).await;
+    let (cluster, removed) = remove_two_replicas(false).await;
+    for index in removed {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
     let command = format!("node abandon-import {}", find_pending_import(&cluster).await.unwrap());
     cluster.run(&command).await.assert_success();
     assert_eq!(find_pending_import(&cluster).await, None);
