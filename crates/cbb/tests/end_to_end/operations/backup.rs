@@ -88,7 +88,7 @@ async fn check_restore_from_sole_survivor(state_index: usize) {
 
     record_event(&cluster, "cart", "after").await;
     assert_eq!(list_field(&query_site(&cluster).await["events"], "type"), ["before", "after"]);
-    assert_eq!(cluster.run("findings --format json").await.parse_json()["findings"], json!([]));
+    surviving_disks::assert_only_restore_gaps(&cluster).await;
 }
 
 #[tokio::test]

@@ -230,10 +230,9 @@ async fn node_whose_old_disk_lacks_a_later_member_saves_nothing_in_the_old_epoch
     record_scan(&cluster, "").await.assert_success();
 }
 
-/// The two nodes cannot tell that their epoch is superseded, so they record.
-#[tokio::test]
-async fn event_that_a_superseded_epoch_acknowledged_is_served_by_the_current_replicas() {
-    let cluster = start_outdated_nodes(true, false).await;
+/// The two nodes cannot tell that their epoch is superseded, so they record. No acknowledgement waits for the archive.
+async fn assert_event_of_superseded_epoch_is_served(has_archive: bool) {
+    let cluster = start_outdated_nodes(true, has_archive).await;
     record_scan(&cluster, "--drain-timeout 150").await.assert_success();
     for index in [1, 3] {
         cluster.nodes.start_node(index).await.unwrap();
@@ -249,11 +248,11 @@ async fn event_that_a_superseded_epoch_acknowledged_is_served_by_the_current_rep
 }
 
 #[tokio::test]
-async fn node_with_an_old_disk_and_identity_saves_nothing_if_the_archive_is_ahead() {
-    let cluster = start_outdated_nodes(true, true).await;
-    assert_eq!(record_scan(&cluster, "--drain-timeout 10").await.status, 3);
-    for index in [1, 3] {
-        cluster.nodes.start_node(index).await.unwrap();
-    }
-    record_scan(&cluster, "").await.assert_success();
+async fn event_that_a_superseded_epoch_acknowledged_is_served_by_the_current_replicas() {
+    assert_event_of_superseded_epoch_is_served(false).await;
+}
+
+#[tokio::test]
+async fn event_that_a_superseded_epoch_acknowledged_behind_the_archive_is_served() {
+    assert_event_of_superseded_epoch_is_served(true).await;
 }

@@ -4,6 +4,7 @@ use cbb_fleet_simulator::NodeFaults;
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 
+use super::surviving_disks::assert_only_restore_gaps;
 use super::{destroy_node, format_restore, restore_cluster, restore_cluster_on};
 use crate::harness::{TestCluster, list_field, wait_until};
 use crate::investigation::list_reasons;
@@ -158,9 +159,15 @@ async fn enrolment_after_a_restore_waits_for_the_disk_that_may_know_the_robot() 
     cluster.nodes.start_node(survivor).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();
     cluster.run(enrolment).await.assert_success();
-    assert_eq!(run_query(&cluster, &select_since(start)).await["registry_confirmed"], true);
+    // One disk of five cannot show that the period before the restore had no other robot.
+    assert_eq!(run_query(&cluster, &select_since(start)).await["registry_confirmed"], false);
+    wait_until("a window after the restore has a confirmed registry", async || {
+        let now = Timestamp::now();
+        (run_query(&cluster, &format!("--site plant --from {now} --to {now}")).await["registry_confirmed"] == true).then_some(())
+    })
+    .await;
     wait_for_event(&cluster, start, "plant", "cart").await;
-    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+    assert_only_restore_gaps(&cluster).await;
 }
 
 #[tokio::test]
@@ -311,10 +318,9 @@ async fn robot_that_was_enrolled_again_is_unavailable_until_its_records_have_mov
         crate::node_faults::wait_for_problem(&cluster, index, "disk is full").await;
     }
     cluster.nodes.start_node(2).await.unwrap();
-    let answer = wait_until("a confirmed answer has the merged robot", async || {
+    let answer = wait_until("an answer has the merged robot", async || {
         let answer = run_query(&cluster, &selection).await;
-        (answer["selected"].as_array().unwrap().contains(&json!("cart")) && answer["registry_confirmed"] == true)
-            .then_some(answer)
+        answer["selected"].as_array().unwrap().contains(&json!("cart")).then_some(answer)
     })
     .await;
     assert_eq!(answer["events"], json!([]));
@@ -325,7 +331,7 @@ async fn robot_that_was_enrolled_again_is_unavailable_until_its_records_have_mov
 }
 
 /// Returns a robot from a node that was declared lost, and that reaches its peers while they cannot reach it.
-async fn assert_returned_robot_is_unavailable_until_its_node_is_read(is_shard_in_backup: bool) {
+async fn assert_returned_node_sends_its_records(is_shard_in_backup: bool) {
     let (cluster, start) = (TestCluster::start_with(3, FAULT_SETTING).await, Timestamp::now());
     if is_shard_in_backup {
         enroll_robot(&cluster, "gate").await;
@@ -348,7 +354,7 @@ async fn assert_returned_robot_is_unavailable_until_its_node_is_read(is_shard_in
     }
     start_lost_node(&cluster).await;
 
-    // The replicas cannot copy from the node, and save new events nevertheless.
+    // The replicas cannot copy from the node. The node has sent its records, and new events are saved.
     let other_types = Vec::from_iter(is_shard_in_backup.then_some("gate"));
     for robot in &other_types {
         run_agent(&cluster, robot, "", &json!({"type": robot}).to_string()).await.assert_success();
@@ -356,8 +362,7 @@ async fn assert_returned_robot_is_unavailable_until_its_node_is_read(is_shard_in
     let selection = json!({"site": "plant", "from": start.to_string(), "to": Timestamp::now().to_string()});
     let query = json!({"selection": selection});
     let answer: Value = cluster.nodes.client().with_single_endpoint(0).post_json("/v1/query", &query).await.unwrap();
-    assert_eq!(list_field(&answer["events"], "type"), other_types);
-    assert!(list_reasons(&answer).contains(&"cart replicas_unavailable".to_owned()), "{}", answer["incomplete"]);
+    assert_eq!(list_field(&answer["events"], "type"), [&["cart"][..], &other_types].concat());
 
     (0..2).for_each(|index| set_faults(&cluster, index, NodeFaults::default()));
     wait_for_event(&cluster, start, "plant", "cart").await;
@@ -370,17 +375,17 @@ async fn assert_returned_robot_is_unavailable_until_its_node_is_read(is_shard_in
     let answer = run_query(&cluster, &select_since(start)).await;
     assert_eq!(list_field(&answer["events"], "type"), [&["cart"][..], &other_types, &["cart"]].concat());
     assert!(!list_field(&answer["incomplete"], "reason").contains(&"replicas_unavailable"), "{answer}");
-    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+    assert_only_restore_gaps(&cluster).await;
 }
 
 #[tokio::test]
-async fn robot_that_returns_to_a_shard_of_the_backup_is_unavailable_until_its_node_is_read() {
-    assert_returned_robot_is_unavailable_until_its_node_is_read(true).await;
+async fn robot_that_returns_to_a_shard_of_the_backup_is_served_although_its_node_is_unreachable() {
+    assert_returned_node_sends_its_records(true).await;
 }
 
 #[tokio::test]
-async fn robot_that_returns_to_a_new_shard_is_unavailable_until_its_node_is_read() {
-    assert_returned_robot_is_unavailable_until_its_node_is_read(false).await;
+async fn robot_that_returns_to_a_new_shard_is_served_although_its_node_is_unreachable() {
+    assert_returned_node_sends_its_records(false).await;
 }
 
 #[tokio::test]
