@@ -21,3 +21,6 @@ events are kept and handed off.
 With an archive, the [check for a rollback without a leader](rollback-without-a-leader.md) now stops the two nodes:
 they are a majority of the voters that they know, and lack an archived state
 (`node_with_an_old_disk_and_identity_saves_nothing_if_the_archive_is_ahead`). Without one, the argument above stands.
+
+The [lineage check](lineage.md) later removed that refusal, because no acknowledgement waits for the archive. The test is now
+`event_that_a_superseded_epoch_acknowledged_behind_the_archive_is_served`.

@@ -18,3 +18,5 @@ A node that was drained first still redirects robots; an independent test by a m
 
 **Test.** `removed_nodes_that_reach_a_member_acknowledge_nothing`, `removed_nodes_that_reach_only_the_archive_acknowledge_nothing`, and
 `known_issue_removed_nodes_that_are_cut_off_acknowledge_events`.
+
+Such events are no longer lost: the nodes [hand them off](import.md).

@@ -21,3 +21,5 @@ lasts until it returns or is declared lost again.
 **Test.** `robot_that_returns_to_a_shard_of_the_backup_is_unavailable_until_its_node_is_read` forces the order.
 `robot_that_returns_to_a_new_shard_is_unavailable_until_its_node_is_read` does not force the race with the reactivation, and passed without the fix.
 `known_issue_answer_lacks_the_events_of_a_robot_that_was_enrolled_again_until_they_move` delays the move with full disks, and is expected to fail.
+
+The [import by chain](import.md) has since replaced this fix and these tests.

@@ -1,0 +1,39 @@
+# One import by chain for every disk outside the cluster
+
+**Problem.** Nothing read the disk of a non-member, and streams were keyed by a robot id, which two histories can assign twice. Scripts on real
+processes showed three results. A cut-off warehouse acknowledged 50 events and was removed, and 0 of 50 were served from its intact disks, as `not_sealed`.
+After a rollback and a new enrolment, the runbook's manual merge served 20 of 40 events. A returning node registered its robot before its records moved,
+so answers called them absent.
+
+**Decision.** One sender reads a disk and one member verifies and commits, in five idempotent steps: begin, merge a state, compare a stream, save
+records, finish. `cbb node import`, a returning node and a removed node differ only in their channel and their trust. The first step marks the robots as
+pending, before the registry changes, so no answer can call their events absent. `docs/operations.md` has the behaviour.
+
+## Options
+
+The rejected options were judged on paper, and none was built.
+
+| Option | Outcome |
+|---|---|
+| Leases on acknowledgements | A finite lease stops a cut-off warehouse, and the 50 events were acknowledged before the removal |
+| Never reuse a name | Impossible, because the lost history holds the names. A namesake gets a suffix |
+| A bundle field for a namesake's signed name | Not needed. Both verifiers accept a genesis entry with the name before the suffix |
+| The replicas copy from a returned node, as a replica set of one node | The earlier design. It made a whole shard depend on that node, and needed equal robot ids. The node now sends |
+| Trust a removed node like a member | Its machine may have left the operator's control. It cannot change the registry, and its records get new receipts |
+| Mark every span of a pending robot | An import adds nothing to an unbroken run of a robot's only chain, except a fork, so such a window stays complete |
+| Copy the directory before opening it | Opening a store replays and rewrites files. An overlay keeps those writes in memory, and needs no second disk |
+
+## What the first tests found
+
+The mechanism was written before any of its tests ran.
+
+- An import did not merge the disk's expiry set, so an older disk revived expired payloads. The simulation found it in four seeds.
+- The sender skipped every sequence that the archive and the replicas had. After a fork, the other branch at those sequences was on the disk alone, and an
+  acknowledged event was never served although the import reported no omission. The simulation found it in three seeds. A forked stream now also sends its hot
+  records at archived sequences. Reading all tiers there would fail, because the importer does not reach the shared archive.
+- One unreadable object of a disk without an archive ended the import of its whole range, hot records included. The sender now reads the rest extent by extent.
+- A removed node used to be kept off, and now runs for its hand-off. It kept answering queries from its last state, with an unconfirmed registry, and a client that
+  listed it first never saw a complete answer. It now answers 503, so the client asks a member.
+
+**Tests.** The end-to-end tests `operations/removal.rs`, `operations/backup/import.rs` and `operations/backup/later_changes.rs`, `control_state/superseded.rs`,
+and the simulation's recovery seeds, which import every abandoned disk at their end.
