@@ -172,7 +172,12 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
         self.send_or_omit(key, remainder, Tiers::Hot).await
     }
 
-    async fn send_or_omit(&mut self, key: &StreamKey, sequences: SequenceRange, tiers: Tiers) -> Result<(), ImportError> {
+    async fn send_or_omit(
+        &mut self,
+        key: &StreamKey,
+        sequences: SequenceRange,
+        tiers: Tiers,
+    ) -> Result<(), ImportError> {
         if let Some((remainder, error)) = self.send_pages(key, sequences, tiers).await? {
             self.report.add_omission(key, remainder, error);
         }

@@ -43,7 +43,8 @@ async fn import_returns_the_branch_of_a_fork_whose_other_branch_is_archived() {
     record_event(&cluster, "image", "branch").await;
     wait_for_copies(&cluster).await;
     let list_sorted_types = async || {
-        let mut types = Vec::from_iter(list_field(&query_site(&cluster).await["events"], "type").into_iter().map(str::to_owned));
+        let mut types =
+            Vec::from_iter(list_field(&query_site(&cluster).await["events"], "type").into_iter().map(str::to_owned));
         types.sort();
         types
     };

@@ -163,7 +163,8 @@ async fn enrolment_after_a_restore_waits_for_the_disk_that_may_know_the_robot() 
     assert_eq!(run_query(&cluster, &select_since(start)).await["registry_confirmed"], false);
     wait_until("a window after the restore has a confirmed registry", async || {
         let now = Timestamp::now();
-        (run_query(&cluster, &format!("--site plant --from {now} --to {now}")).await["registry_confirmed"] == true).then_some(())
+        (run_query(&cluster, &format!("--site plant --from {now} --to {now}")).await["registry_confirmed"] == true)
+            .then_some(())
     })
     .await;
     wait_for_event(&cluster, start, "plant", "cart").await;
