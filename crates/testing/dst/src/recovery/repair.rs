@@ -14,7 +14,7 @@ use super::driver::Driver;
 use super::lost_acts::list_lost_acts;
 use crate::checks::describe_event;
 use crate::cluster::{format_node_name, open_private_backend, parse_node_config};
-use crate::health::check_nodes;
+use crate::health::{check_health, check_nodes};
 use crate::investigator::{Defect, Question, Route};
 use crate::machine::Machine;
 use crate::network::IMPORT_HOST;
@@ -139,8 +139,12 @@ async fn check_served_events(simulation: &Simulation, end_time: i64) -> Result<(
 
 /// Waits until the cluster is healthy and serves everything. From then on no disaster excuses anything.
 pub async fn check_repaired_cluster(simulation: &mut Simulation, client: &Client, end_time: i64) -> Option<()> {
-    simulation.wait_until(async |simulation| simulation.check_recovery(end_time).await).await?;
+    // A lost event is worse than a span with a wrong reason, so it is reported first.
+    simulation
+        .wait_until(async |simulation| check_health(&simulation.world, &simulation.investigator.truth.lock()))
+        .await?;
     simulation.wait_until(async |simulation| check_served_events(simulation, end_time).await).await?;
+    simulation.wait_until(async |simulation| simulation.check_recovery(end_time).await).await?;
     simulation
         .wait_until(async |simulation| match list_lost_acts(simulation, client).await?.first() {
             Some((node, act)) => Err(format!("after the imports, node {} lacks {act:?}", node + 1)),
