@@ -134,7 +134,7 @@ async fn import_returns_the_registry_and_the_compacted_records_of_a_disk_and_nam
     assert!(cluster.run("robot list").await.assert_success().stdout.contains("revoked"));
     cluster.run("--config alice.toml node list").await.assert_error(1, "revoked");
 
-    let other_cluster = TestCluster::start_with(1, "").await;
+    let other_cluster = TestCluster::start().await;
     let import = format!("node import {}", cluster.get_path("disk-1").display());
     other_cluster.run(&import).await.assert_error(2, "belongs to fleet");
 }
