@@ -43,9 +43,7 @@ fn check_input(input: &[u8]) -> Option<()> {
         let robot = create_robot(platform.clone());
         let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
         let (robot, mut output) = (robot.start(saved_ranges.clone()), Vec::new());
-        serve_stdio(&robot, &saved_ranges, input, &mut output, std::future::pending(), Duration::ZERO)
-            .await
-            .unwrap();
+        serve_stdio(&robot, &saved_ranges, input, &mut output, std::future::pending(), Duration::ZERO).await.unwrap();
         for salvaged in SalvagedSpool::open(&platform, Path::new(ROBOT_DIRECTORY)).unwrap().iter_sealed_segments() {
             let segment = Segment::parse(salvaged.unwrap().bytes.unwrap()).unwrap();
             DecodedSegment::default().decode(&segment).unwrap();

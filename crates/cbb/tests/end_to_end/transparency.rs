@@ -458,13 +458,14 @@ async fn witness_refuses_and_reports_a_cluster_that_was_rolled_back() {
         }
         cluster.nodes.wait_until_ready().await.unwrap();
     };
+    // After the rollback, the witness can open a gap at any moment, which refuses enrolments.
+    enroll_robot(&cluster, "forklift").await;
     restart_cluster(r#"cp -a "$0" "$0.copy""#).await;
     let selection = record_event(&cluster, "cart").await;
     export_until(&cluster, &selection, "true.cbb", "witnessed_before").await;
     wait_for_attestation(&cluster, "witnessed_size").await;
 
     restart_cluster(r#"rm -r "$0" && mv "$0.copy" "$0""#).await;
-    enroll_robot(&cluster, "forklift").await;
     let has_refusal =
         async || list_finding_kinds(&cluster).await.iter().any(|kind| kind == "witness_refusal").then_some(());
     wait_until("the refusal is a finding", has_refusal).await;
