@@ -37,3 +37,16 @@ presence proofs and holds share it.
 - A query reads each selected robot up to its closing watermark, and its last source list with that list's anchors.
 - Seals stand for a robot's entries only once they reach 510 ms past the window. A robot that stops sooner is read in full.
 - A search finds a late event only near its entry's time. In the rest of its declared span, the search names the robot as incomplete, and a query lists the event.
+
+## Cost on the servers
+
+`cbb bench scenarios/steady.toml --scale 0.5 --set run.duration_s=10` and `cbb bench scenarios/peak.toml --scale 0.06`, built with `--profile fast`, in three alternating runs on 32 quiet cores.
+The later commit has all changes of sources and recovery, so the watermarks' own share is not separated. Every audit was clean.
+
+| | bad920cf | e31c80ce |
+|---|---|---|
+| Steady load, events per core-second | 115,200; 112,500; 115,000 | 117,200; 113,300; 100,500 |
+| Steady load, bytes that robots send for each event | 210.3 | 211.0 |
+| Peak, events per core-second | 331,000; 439,000; 420,000 | 389,000; 453,000; 338,000 |
+
+The steady medians differ by 1.4%, and the bytes by 0.3%. The third run of e31c80ce waited 23 s for the host's processors. The peak's runs vary too much to resolve a difference.

@@ -340,6 +340,23 @@ def test_known_issue_brief_congestion_drops_messages_without_header_id(fleet: Fl
         pytest.fail(f"the bridge is covered with recorded_count={recorded_count}")
 
 
+@pytest.mark.xfail(reason="the bridge has no watermark", raises=pytest.fail.Exception, strict=True)
+def test_known_issue_bridge_is_covered_before_a_skipped_state_is_revealed(fleet: Fleet) -> None:
+    port = find_free_port()
+    start_broker(fleet, port)
+    start_bridge(fleet, port)
+    wait_until_covered(fleet, port)
+    publish_message(port, "8/state", {"headerId": 0})
+    fleet.start = fleet.end = wait_until_covered(fleet, port)
+    was_covered = bool(cbb.Client().run_query(fleet.create_selection()).covered)
+    publish_message(port, "8/state", {"headerId": 5})
+    wait_until(
+        "the loss is declared", lambda: cbb.Client().run_query(fleet.create_selection()).incomplete
+    )
+    if was_covered:
+        pytest.fail("the bridge was covered while the states of an online vehicle were missing")
+
+
 def read_packet(stream: BinaryIO) -> tuple[int, bytes]:
     """Return the type and the body of an MQTT packet of under 128 bytes."""
     header, length = stream.read(2)
