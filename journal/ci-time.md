@@ -32,4 +32,6 @@ No test was dropped or moved into the simulation.
 
 - `new_rule_is_checked_and_deletes_nothing_by_itself_for_a_week` failed two runs in six. Its jump of the nodes' clocks is a clock anomaly, so the bundle extends over the robot's latest
   runs, which were not logged yet. It now waits for the log.
+- `unreadable_checkpoint_hides_no_cosignature_of_an_absent_witness` failed 10 runs of 14 on a bug of the product (`rewritten-history-logged-again.md`), and one of 20 because it
+  killed a witness between its cosignature and its reading.
 - `witness_refuses_and_reports_a_cluster_that_was_rolled_back` enrolled a robot after the rollback, and raced with the gap that refuses enrolments.

@@ -47,6 +47,10 @@ export has its ranges logged again. An operator can use that to withhold a tree,
 The boundary of unchecked history was first the witness's position at its first reading. An operator could then have delayed that until after the crash.
 It is now fixed by the first cosignature of a reading witness.
 
+An unreadable record of cosignatures resets the readings, which the first design overlooked. An absent witness then dropped out of them, and the search for an entry's statement,
+which assumes that they only grow, could find a later `Unread` in place of the first statement. A test of an absent witness failed 10 runs of 14. An export now also searches the first four
+records that the witness cosigned after the entry. A witness that needed more records to catch up is not found in this way.
+
 ## Overlap was not enough
 
 The first design rejected only a second leaf for a sequence. Three forgeries need none:

@@ -38,7 +38,7 @@ pub(crate) struct AttestedCheckpoint {
 /// One witness's progress in reading the leaves.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Reading {
-    /// The index of the first entry that the witness has yet to read. It never decreases along a history.
+    /// The index of the first entry that the witness has yet to read. It decreases only after an unreadable record.
     pub size: u64,
     pub baseline: SignedStatement,
     /// The statements about the entries from the previous record's `size` on, in ascending order of log index.
@@ -188,7 +188,7 @@ impl Context {
     }
 
     /// Returns the first record of `history` that is larger than `size` and that `witness` cosigned.
-    async fn find_next_cosigned(
+    pub async fn find_next_cosigned(
         &self,
         history: &History,
         witness: &str,

@@ -12,6 +12,19 @@ use crate::cosignatures::AttestedCheckpoint;
 use crate::error::skip_lost;
 use crate::records::Record;
 
+/// A witness that keeps up states an entry in the first record that it cosigns after the entry, or in the next ones.
+const MAX_SEARCHED_RECORDS: usize = 4;
+
+/// Returns the statements of `signer` about entry `index` that `record` has.
+fn list_statements<'a>(record: &'a AttestedCheckpoint, signer: &str, index: u64) -> &'a [(u64, SignedStatement)] {
+    let all = record.readings.get(signer).map_or(&[][..], |reading| &reading.statements);
+    &all[all.partition_point(|it| it.0 < index)..all.partition_point(|it| it.0 <= index)]
+}
+
+fn is_entry_read(statements: &[(u64, SignedStatement)]) -> bool {
+    statements.iter().any(|(_, signed)| !matches!(signed.statement, Statement::Unread { .. }))
+}
+
 /// Returns those of an entry's `statements` that `leaves` need. The others are about other robots.
 fn select_statements<'a>(
     statements: &'a [(u64, SignedStatement)],
@@ -70,12 +83,16 @@ impl Context {
                 if record.as_ref().is_none_or(|record| get_read_size(record, signer) <= index) {
                     record = skip_lost(self.find_reading(state, signer, index).await)?.flatten();
                 }
-                let all = record.as_ref().map_or(&[][..], |record| &record.readings[signer].statements);
-                let own = &all[all.partition_point(|it| it.0 < index)..all.partition_point(|it| it.0 <= index)];
+                let mut own = record.as_ref().map_or(&[][..], |record| list_statements(record, signer, index));
+                let earlier_record = match is_entry_read(own) {
+                    true => None,
+                    false => self.find_first_reading(state, signer, index).await,
+                };
+                own = earlier_record.as_ref().map_or(own, |record| list_statements(record, signer, index));
                 let is_unchecked = matches!(&reading.baseline.statement, Statement::Baseline { sizes }
                     if sizes.iter().any(|(origin, size)| index < *size && origins.contains(origin.as_str())));
                 statements.extend(select_statements(own, leaves).into_iter().cloned());
-                let is_read = own.iter().any(|(_, signed)| !matches!(signed.statement, Statement::Unread { .. }));
+                let is_read = is_entry_read(own);
                 statements.extend((!is_read && is_unchecked).then(|| reading.baseline.clone()));
                 match readers.iter().any(|key| key.format_signer() == *signer) {
                     true if is_read || is_unchecked => *usable_counts.entry(*hash).or_default() += 1,
@@ -84,9 +101,37 @@ impl Context {
                 }
             }
         }
+        // After an unreadable record, the readings lack each witness that has been absent since.
+        for signer in readers.iter().map(|key| key.format_signer()).filter(|it| !latest.readings.contains_key(it)) {
+            for (&index, (hash, leaves, _)) in &entries {
+                let Some(record) = self.find_first_reading(state, &signer, index).await else { continue };
+                statements
+                    .extend(select_statements(list_statements(&record, &signer, index), leaves).into_iter().cloned());
+                *usable_counts.entry(*hash).or_default() += 1;
+            }
+        }
         proofs.statements = statements;
         unread_trees.retain(|hash| usable_counts.get(hash).copied().unwrap_or(0) < policy.count_required_readers());
         Ok(unread_trees)
+    }
+
+    /// Searches the first records that `signer` cosigned after entry `index` for a statement that it has read the entry.
+    /// The readings start again after an unreadable record, so [`Self::find_reading`] can miss those from before.
+    async fn find_first_reading(
+        &self,
+        state: &ControlState,
+        signer: &str,
+        index: u64,
+    ) -> Option<Arc<Record<AttestedCheckpoint>>> {
+        let (history, mut size) = (state.transparency.get_attestations(AttestationKind::Cosignatures), index);
+        for _ in 0..MAX_SEARCHED_RECORDS {
+            let record;
+            (size, record) = self.find_next_cosigned(history, signer, size).await.ok()??;
+            if is_entry_read(list_statements(&record, signer, index)) {
+                return Some(record);
+            }
+        }
+        None
     }
 
     /// Returns the first record of cosignatures by which `signer` had read entry `index`.

@@ -97,10 +97,16 @@ async fn unreadable_checkpoint_hides_no_cosignature_of_an_absent_witness() {
         export_until(&cluster, selection, "insurer.cbb", "witnessed_before").await;
         cluster.run("verify insurer.cbb --trust-root insurer.json").await
     };
+    // A witness reads the leaves only after it has cosigned their checkpoint.
+    let wait_until_read = async |selection: &str| {
+        let is_verified = async || (verify_for_insurer(selection).await.status == 0).then_some(());
+        wait_until("the insurer has read the selection", is_verified).await;
+    };
     insurer.kill().await.unwrap();
     let cosigned_selection = record_witnessed_event("cart").await;
     insurer = serve_witness(&cluster, "insurer", &key).await;
     wait_for_insurer_state(&cluster, true).await;
+    wait_until_read(&cosigned_selection).await;
     insurer.kill().await.unwrap();
     let later_selection = record_witnessed_event("door").await;
     verify_for_insurer(&cosigned_selection).await.assert_success();
@@ -115,6 +121,7 @@ async fn unreadable_checkpoint_hides_no_cosignature_of_an_absent_witness() {
     // The record after the unreadable one overstates what the insurer had cosigned, and must not end the search.
     insurer = serve_witness(&cluster, "insurer", &key).await;
     wait_for_insurer_state(&cluster, true).await;
+    wait_until_read(&later_selection).await;
     insurer.kill().await.unwrap();
     record_witnessed_event("lift").await;
     wait_for_insurer_state(&cluster, false).await;
