@@ -38,11 +38,6 @@ const SHARD_MOVE_TIMEOUT: Duration = Duration::from_secs(20);
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a query waits for its turn to gather evidence.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Until this long after its window, a query waits for the watermark of a robot that has sealed a later entry.
-/// It exceeds a source's default timeout, after which the robot declares a loss and advances its watermark.
-const WATERMARK_TIMEOUT: Duration = Duration::from_secs(3);
-/// The shortest interval between two attempts of such a query.
-const WATERMARK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A query that finds no space is too large only if others hold at most one part in this many of that space.
 const NEGLIGIBLE_SPACE_DIVISOR: u64 = 16;
 
@@ -217,7 +212,13 @@ impl ScopedEngine {
     where
         F: Future<Output = (Result<(Answer, T), QueryError>, Session)>,
     {
-        let result = self.retry_until_watermark(attempt).await;
+        let result = async {
+            let (open_slot, _running_slot) = self.acquire_slots().await?;
+            let initial_bytes = count_used_bytes();
+            let result = self.retry_if_interrupted(attempt, open_slot).await;
+            result.map_err(|error| self.0.account_for_other_queries(error, initial_bytes))
+        };
+        let result = result.await;
         let stats = &self.0.stats;
         match &result {
             Ok(_) => stats.answered_count.fetch_add(1, Ordering::Relaxed),
@@ -227,32 +228,6 @@ impl ScopedEngine {
             Err(_) => 0,
         };
         result
-    }
-
-    /// Repeats `attempt` while a recent window lacks only the watermark that follows a robot's sealed entries.
-    /// The query holds no slot between attempts.
-    async fn retry_until_watermark<T, F>(&self, attempt: impl Fn(Session) -> F) -> Result<(QueryResult, T), QueryError>
-    where
-        F: Future<Output = (Result<(Answer, T), QueryError>, Session)>,
-    {
-        // The wall clock can step back.
-        let deadline = tokio::time::Instant::now() + WATERMARK_TIMEOUT;
-        loop {
-            let (start, start_time) = (tokio::time::Instant::now(), self.0.cluster.platform.clock.get_wall_time());
-            let (open_slot, running_slot) = self.acquire_slots().await?;
-            let initial_bytes = count_used_bytes();
-            let result = self.retry_if_interrupted(&attempt, open_slot).await;
-            let (result, output) = result.map_err(|error| self.0.account_for_other_queries(error, initial_bytes))?;
-            let answer = result.get_answer();
-            let window_end = answer.get_header().selection.to;
-            let is_recent = start_time.saturating_sub(window_end) < WATERMARK_TIMEOUT.as_nanos() as i64;
-            let is_pending = is_recent && answer.get_robots().iter().any(|it| it.has_pending_watermark(window_end));
-            if !is_pending || start >= deadline {
-                return Ok((result, output));
-            }
-            drop((result, output, running_slot));
-            tokio::time::sleep_until(start + WATERMARK_POLL_INTERVAL).await;
-        }
     }
 
     /// Returns a slot among the open queries.

@@ -89,26 +89,3 @@ async fn robot_is_covered_once_its_slowest_source_has_passed_the_window() {
     assert_eq!(answer["incomplete"][0]["sources"], json!(["camera"]));
     assert_eq!(answer["findings"][0]["kind"], "watermark_violation");
 }
-
-#[tokio::test]
-async fn first_query_after_a_later_event_is_saved_covers_the_window() {
-    let cluster = start_with_robots("", &["cart"]).await;
-    let mut agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
-    let start = Timestamp::now();
-    agent.save_event(json!({"type": "brake"})).await;
-    let end = Timestamp::now();
-    // No entry is after this window, so its queries do not wait.
-    let open_window = format!("--site plant --from {start} --to {}", end + Duration::from_secs(3600));
-    let save_later_event = async || {
-        agent.save_event(json!({"type": "tick"})).await;
-        let answer = run_query(&cluster, &format!("{open_window} --type tick")).await;
-        assert_eq!(list_reasons(&answer), ["cart not_sealed"]);
-        let earliest: Timestamp = answer["events"].as_array()?.last()?["earliest"].as_str()?.parse().ok()?;
-        (earliest > end).then_some(())
-    };
-    wait_until("a saved event is certainly after the window", save_later_event).await;
-
-    let answer = run_query(&cluster, &format!("--site plant --from {start} --to {end}")).await;
-    assert_eq!((list_reasons(&answer), &answer["coverage_final"]), (vec![], &json!({"cart": true})));
-    agent.finish().await;
-}
