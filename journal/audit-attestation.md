@@ -35,6 +35,8 @@ already fetched the heads.
   drained, switched off and removed gave exit status 3 for ever.
 - A process whose disk is full keeps an entry that only one peer has stored in memory, and sends it again until it is committed. The simulation
   found that the first version lost such an entry with that peer's disk.
+- The first version omitted the downtime between two processes that required two copies. An independent check, by a model, hid a query there in two ways: with a process that had
+  the other setting, and by rolling back both nodes that had the entry. Every downtime is now listed. A clone of a running node stays undetectable, since the original attests truthfully.
 - Attestations are in the control state, so a rollback of all nodes loses them with the entries, and the period becomes unverified by itself.
 
 ## Cost

@@ -50,3 +50,9 @@ The later commit has all changes of sources and recovery, so the watermarks' own
 | Peak, events per core-second | 331,000; 439,000; 420,000 | 389,000; 453,000; 338,000 |
 
 The steady medians differ by 1.4%, and the bytes by 0.3%. The third run of e31c80ce waited 23 s for the host's processors. The peak's runs vary too much to resolve a difference.
+
+## Waiting for the watermark in a query
+
+A script that saves an event after its window and queries at once was covered before, and now gets `not_sealed` for about a second. The commit "Wait for the closing watermark of a recent window"
+repeats such a query for up to 3 s, and the next commit removes that. It made those scripts pass, but most investigations at the peak ask about a window that ended under 5 s ago, and
+their limit is 1 s. Its latency was not measured. It also shifted recovery seed 43 into the open bug of false `after_revocation` marks. The wait belongs in the client, as an option.

@@ -323,12 +323,13 @@ async fn process_attests_its_isolation_and_its_shutdown_but_not_its_downtime() {
 }
 
 #[tokio::test]
-async fn node_that_requires_two_copies_refuses_in_isolation_and_leaves_no_period() {
+async fn node_that_requires_two_copies_refuses_in_isolation_and_still_lists_its_downtime() {
     let cluster = TestCluster::start_with(3, &format!("{FAULT_SETTING}\nhttp.min_audit_copies = 2")).await;
     cluster.nodes.stop_node(0).await.unwrap();
     let downtime = jiff::Timestamp::now();
     cluster.run(START).await.assert_success();
-    assert_eq!(list_unverified_nodes(&cluster, downtime).await, [""; 0]);
+    // A process with another setting, or two nodes that were rolled back, can have served requests meanwhile.
+    assert_eq!(list_unverified_nodes(&cluster, downtime).await, ["node-1"]);
 
     for index in [1, 2] {
         cluster.nodes.kill_node(index).await.unwrap();
@@ -417,4 +418,5 @@ async fn names_the_period_of_a_node_behind_a_rejecting_firewall_that_is_declared
     let query_time = query_behind_rejecting_firewall(&cluster).await;
     cluster.run("node declare-lost node-1").await.assert_success();
     assert_eq!(list_unverified_nodes(&cluster, query_time).await, ["node-1"]);
+    cluster.run(&format!("audit --strict --from {query_time}")).await.assert_error(3, "no process of node-1");
 }

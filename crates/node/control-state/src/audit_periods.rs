@@ -14,8 +14,6 @@ pub struct AttestedPeriod {
     pub to: i64,
     /// The process stopped at `to`, or its node was being drained or removed.
     pub is_last: bool,
-    /// The process refused every request whose entry had no second copy.
-    pub requires_two_copies: bool,
 }
 
 /// Each node's attested periods, which are disjoint and in ascending order.
@@ -46,7 +44,6 @@ impl AuditPeriods {
         for other in periods.drain(start..end) {
             period = AttestedPeriod {
                 from: period.from.min(other.from),
-                requires_two_copies: period.requires_two_copies && other.requires_two_copies,
                 ..if other.to > period.to { other } else { period }
             };
         }
@@ -66,7 +63,7 @@ mod tests {
     const NODE: NodeId = NodeId(1);
 
     fn build_period(from: i64, to: i64) -> AttestedPeriod {
-        AttestedPeriod { from, to, is_last: false, requires_two_copies: false }
+        AttestedPeriod { from, to, is_last: false }
     }
 
     #[test]

@@ -527,9 +527,11 @@ async fn names_missing_input_since_a_reboot_and_covers_the_downtime() {
 async fn boot_in_which_a_relay_never_starts_is_incomplete_until_its_removal() {
     let cluster = start_cluster_with_cart().await;
     start_stdio_agent_with_input(&cluster).await.kill().await.unwrap();
+    let mut missing_times = Vec::new();
     for _ in 0..2 {
         change_clock_of_inputs(&cluster);
         let agent = start_socket_agent(&cluster).await;
+        missing_times.push(Timestamp::now());
         assert_input_is_missing(&cluster, "/odom").await;
         stop_socket_agent(agent).await;
     }
@@ -537,6 +539,9 @@ async fn boot_in_which_a_relay_never_starts_is_incomplete_until_its_removal() {
     cluster.run("agent remove-source /scan --socket agent.sock").await.assert_error(1, "no source has");
     cluster.run("agent remove-source /odom --socket agent.sock").await.assert_success();
     get_covered_time(&cluster).await;
+    for time in missing_times {
+        assert!(list_reasons_at(&cluster, time, "").await.contains("overflow"), "{time}");
+    }
     stop_socket_agent(agent).await;
     change_clock_of_inputs(&cluster);
     let agent = start_socket_agent(&cluster).await;

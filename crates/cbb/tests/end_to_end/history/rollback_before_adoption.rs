@@ -49,6 +49,7 @@ async fn is_registry_confirmed(cluster: &TestCluster, index: usize) -> bool {
 #[tokio::test]
 async fn rollback_to_before_the_adoption_is_reported_and_keeps_recording() {
     let cluster = roll_back_cluster(["before"; 3]).await;
+    let start = Timestamp::now();
     record_with(&cluster, "cart", "--offline", &[json!({"type": "brake"})]).await;
     // The nodes cannot adopt the archive again while one of them objects.
     let path = cluster.nodes.get_node_config_path(2);
@@ -57,6 +58,9 @@ async fn rollback_to_before_the_adoption_is_reported_and_keeps_recording() {
     wait_for_problem(&cluster, "rolled back").await;
     assert_eq!(run_agent(&cluster, "cart", "", "").await.status, 0);
     assert!(!is_registry_confirmed(&cluster, 0).await);
+    let answer =
+        run_query(&cluster, &format!("--site plant --from {start} --to {} --type brake", Timestamp::now())).await;
+    assert_eq!(list_types(&answer["events"]), ["brake"]);
 }
 
 #[tokio::test]

@@ -32,14 +32,13 @@ pub(super) struct OpenPeriod {
     /// The end of the attested period that this one continues.
     previous_end: Option<i64>,
     duration: Duration,
-    requires_two_copies: bool,
 }
 
 impl OpenPeriod {
     /// Returns the period as one that ends at `to`.
     pub(super) fn close(self, to: i64) -> AttestedPeriod {
         let from = self.previous_end.unwrap_or(to.saturating_sub(self.duration.as_nanos() as i64));
-        AttestedPeriod { from, to, is_last: false, requires_two_copies: self.requires_two_copies }
+        AttestedPeriod { from, to, is_last: false }
     }
 }
 
@@ -157,7 +156,7 @@ impl Attester {
         // A machine that resumes from a snapshot of its memory did not run in the time that its monotonic clock lacks.
         let max_duration_ns = (duration + duration / DRIFT_DIVISOR + CLOCK_STEP_TOLERANCE).as_nanos() as i64;
         let previous_end = progress.start_time.filter(|time| end_time.saturating_sub(*time) <= max_duration_ns);
-        let period = OpenPeriod { previous_end, duration, requires_two_copies: self.requires_two_copies };
+        let period = OpenPeriod { previous_end, duration };
         (period, (end, end_time), progress.heads.values().cloned().collect())
     }
 

@@ -41,9 +41,7 @@ pub(super) fn list_unverified_periods(
     let mut from = node.iter_keys().map(|key| key.since).fold(now, i64::min);
     let mut previous: Option<&AttestedPeriod> = None;
     for period in attested_periods.get(node.id) {
-        // With this setting, a process answers no request whose entry is only on its own disk.
-        let has_two_copies = period.requires_two_copies && previous.is_some_and(|period| period.requires_two_copies);
-        if from < period.from && !has_two_copies {
+        if from < period.from {
             periods.push(UnverifiedPeriod { from, to: period.from, is_unattested_departure: false });
         }
         (from, previous) = (period.to, Some(period));

@@ -130,6 +130,7 @@ async fn rolled_back_cluster_acknowledges_events_that_an_import_serves_after_the
         restart_nodes(&cluster, swap_with_old_directory).await;
         record_with(&cluster, "cart", "", &[]).await;
         wait_for_gap_states(&cluster, &["open"]).await;
+        assert_eq!(cluster.run(&format!("query {} --require-complete", select_since(start))).await.status, 3);
         assert_import_serves_event(&cluster, 0..3, start).await;
         assert_eq!(list_gap_states(&cluster).await, ["closed"]);
     }

@@ -297,11 +297,15 @@ async fn robot_whose_name_another_site_has_taken_is_served_as_a_namesake() {
         let search = cluster.run(&format!("search {selection} --type cart --format json")).await.parse_json();
         assert_eq!(list_field(&search["events"], "robot"), [name]);
         export_until(&cluster, &selection, "events.cbb", "witnessed_before").await;
+        let offline_answer = run_query(&cluster, "--bundle events.cbb --trust-root root.json").await;
+        assert_eq!(list_field(&offline_answer["events"], "robot"), [name; 2]);
     }
     assert_eq!(run_query(&cluster, &selection.replace("plant", "yard")).await["events"], json!([]));
     record_everywhere(&cluster, "cart").await;
     assert_eq!(list_finding_kinds(&cluster).await.iter().filter(|kind| *kind != "recorder_loss").count(), 0);
     cluster.run("robot enroll gate~0123456789ab --site yard --robot-dir other").await.assert_error(2, "namesake");
+    let answer = run_query(&cluster, &selection).await;
+    cluster.run(&format!("robot retire {}", list_field(&answer["events"], "robot")[0])).await.assert_success();
 }
 
 #[tokio::test]
