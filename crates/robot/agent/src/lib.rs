@@ -22,6 +22,7 @@ pub mod replay;
 mod request;
 mod session;
 mod socket;
+mod socket_age;
 mod stamps;
 mod stdio;
 mod stream;

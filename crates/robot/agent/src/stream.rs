@@ -18,6 +18,8 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::{FsWord, fstatfs};
 
+use crate::socket_age::find_socket_age;
+
 /// The file system of anonymous pipes.
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -56,8 +58,8 @@ impl StreamMonitor {
         let age = match metadata.file_type().is_fifo() && fstatfs(&file)?.f_type == PIPEFS_MAGIC {
             // The kernel keeps the time of an anonymous pipe's creation or last read.
             true => metadata.accessed()?.elapsed().unwrap_or_default(),
-            // The robot dates such input from the end of its previous run.
-            false => Duration::MAX,
+            // Without a bound, the robot dates the input from the end of its previous run.
+            false => find_socket_age(file.as_fd()).unwrap_or(Duration::MAX),
         };
         self.add_stream(file.into(), now.saturating_sub(age).as_nanos() as u64)
     }
@@ -295,19 +297,33 @@ mod tests {
     }
 
     #[test]
-    fn dates_only_the_waiting_bytes_of_an_inherited_socket_or_named_pipe_from_the_start_of_the_clock() {
+    fn dates_only_the_waiting_bytes_of_an_inherited_socket_or_named_pipe_from_before_the_agent() {
         let (monitor, directory) = (StreamMonitor::start().unwrap(), tempfile::tempdir().unwrap());
         let path = directory.path().join("events");
         rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
         let pipe = File::options().read(true).write(true).open(&path).unwrap();
         let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
         let [reader, writer] = [reader, writer].map(|socket| File::from(OwnedFd::from(socket)));
-        for (reader, mut writer) in [(&pipe, &pipe), (&reader, &writer)] {
+        for (reader, mut writer, has_peer) in [(&pipe, &pipe, false), (&reader, &writer, true)] {
             let add_stream = || monitor.add_inherited_stream(reader.try_clone().unwrap().into()).unwrap();
             let (start_time, stream) = (SystemClock.get_monotonic_time(), add_stream());
             io::Write::write_all(&mut writer, b"\n").unwrap();
             assert!(stream.find_loss_start().unwrap() >= start_time);
-            assert_eq!(add_stream().find_loss_start(), Some(0));
+            let loss_start = add_stream().find_loss_start().unwrap();
+            assert!(loss_start <= start_time);
+            assert_eq!(loss_start > 0, has_peer, "loss_start={loss_start}");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "dated too early")]
+    fn known_issue_line_in_a_new_socket_dates_from_the_start_of_its_creator() {
+        std::thread::sleep(cbb_client::MAX_EVENT_DELAY);
+        let creation_time = SystemClock.get_monotonic_time();
+        let (reader, mut writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        io::Write::write_all(&mut writer, b"\n").unwrap();
+        let stream = StreamMonitor::start().unwrap().add_inherited_stream(reader.into()).unwrap();
+        let error = Duration::from_nanos(creation_time.saturating_sub(stream.find_loss_start().unwrap()));
+        assert!(error < cbb_client::MAX_EVENT_DELAY, "dated too early: error={error:?}");
     }
 }
