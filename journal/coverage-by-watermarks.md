@@ -56,3 +56,20 @@ The steady medians differ by 1.4%, and the bytes by 0.3%. The third run of e31c8
 A script that saves an event after its window and queries at once was covered before, and now gets `not_sealed` for about a second. The commit "Wait for the closing watermark of a recent window"
 repeats such a query for up to 3 s, and the next commit removes that. It made those scripts pass, but most investigations at the peak ask about a window that ended under 5 s ago, and
 their limit is 1 s. Its latency was not measured. It also shifted recovery seed 43 into the open bug of false `after_revocation` marks. The wait belongs in the client, as an option.
+
+## Independent check
+
+A model that wrote none of it made 14 randomized runs through the socket and stdio, with kills, stops and pauses of the agent, offline runs and salvage: about 11,600 events and 2,800 answers. No covered instant lacked an
+event or became uncovered, no instant lay outside its interval, and all 224 bundles matched their queries. On a loaded machine, a busy robot was covered after at most 1.42 s, and a parked one after at most 1.92 s.
+
+Directed steps found these bugs, which are open and have no test yet:
+
+| Steps | Result |
+|---|---|
+| `open_input`, `close_input`, 5 s later `open_input` | A final window becomes `overflow`, without a finding |
+| Register with `max_age_ms` 5000, and send an event with `age_ms` 3500 | The same, although the source kept its bound |
+| A connection's first event has `age_ms` 3500 | The same, although the documents promise a finding |
+| Write a `queued` event, read no response, and close 5 s later | The window is final and then `overflow`, with a violation that blames the client |
+| Write about 240 lines, and read no response | The robot stayed `not_sealed` for the 18 s until the close. The timeout never fired |
+| Register a relay, stop the agent, delete `sources.json`, and start it | Everything is covered and final |
+| Pause the agent for 3 s, write an event meanwhile, and select 0.5 s around the write | The query lists it. The search and the count give 0, and are incomplete |
