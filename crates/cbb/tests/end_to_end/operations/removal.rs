@@ -198,9 +198,11 @@ async fn abandoned_import_of_lost_replicas_becomes_a_finding() {
     for index in removed {
         cluster.nodes.kill_node(index).await.unwrap();
     }
-    let command = format!("node abandon-import {}", find_pending_import(&cluster).await.unwrap());
+    // The node that reports the status can be a follower, which applies a command after the leader.
+    let name = wait_until("the import is pending", async || find_pending_import(&cluster).await).await;
+    let command = format!("node abandon-import {name}");
     cluster.run(&command).await.assert_success();
-    assert_eq!(find_pending_import(&cluster).await, None);
+    wait_until("the import has ended", async || find_pending_import(&cluster).await.is_none().then_some(())).await;
     let answer = query_site(&cluster).await;
     assert_eq!(
         (list_field(&answer["findings"], "kind"), list_field(&answer["findings"], "robot")),
