@@ -13,7 +13,7 @@ const MAX_TYPE_COUNT: usize = 5;
 
 /// What the field conditions of a search met in some payloads.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct FieldTally {
+pub struct FieldTally {
     /// The payloads that met every other condition.
     payload_count: u64,
     /// Those of them that are not JSON.

@@ -59,7 +59,7 @@ impl EventFilter {
 
     /// Whether the conditions on the payload hold for an event of `event_type`. `tally` counts a `payload` that
     /// reaches the field conditions.
-    pub(crate) fn matches_payload(&self, event_type: &str, payload: &[u8], tally: &mut FieldTally) -> bool {
+    pub fn matches_payload(&self, event_type: &str, payload: &[u8], tally: &mut FieldTally) -> bool {
         if self.text.as_deref().is_some_and(|text| memmem::find(payload, text.as_bytes()).is_none()) {
             return false;
         }

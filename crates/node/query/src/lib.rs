@@ -93,6 +93,7 @@ pub use event_list::EventList;
 pub use explain::{EventReference, Question, Subject};
 pub use export::{BundleSources, Prefetch};
 pub use file_export::encode_file;
+pub use field_tally::FieldTally;
 pub use filter::EventFilter;
 pub use options::{QueryOptions, QueryStats};
 pub use parts::PartIssuer;
