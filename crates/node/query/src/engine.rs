@@ -100,6 +100,7 @@ impl Engine {
 fn has_same_registry(left: &ControlState, right: &ControlState) -> bool {
     (left.registry_version, left.findings.len()) == (right.registry_version, right.findings.len())
         && Arc::ptr_eq(&left.transparency.settings, &right.transparency.settings)
+        && left.expiry_set.is_same_version(&right.expiry_set)
         && left.shards.iter().map(Arc::as_ptr).eq(right.shards.iter().map(Arc::as_ptr))
 }
 
@@ -340,5 +341,27 @@ impl ScopedEngine {
             shards,
             fetcher,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_control_state::Fleet;
+    use cbb_expiry::{ExpiryChange, Release};
+    use cbb_format::{ChainId, FleetId, SequenceRange, StreamClass};
+
+    use super::*;
+
+    #[test]
+    fn change_of_the_expiry_set_outdates_an_answer() {
+        let fleet = Fleet { name: "fleet".to_owned(), id: FleetId(Default::default()), secret_seed: [0; 32] };
+        let old = ControlState::new(fleet);
+        let mut new = old.clone();
+        assert!(has_same_registry(&old, &new));
+        let sequences = vec![SequenceRange::new(1, 5)].into();
+        let release = Release { class: StreamClass::Sealed, sequences, received_until: Default::default() };
+        assert!(new.expiry_set.apply_change(ExpiryChange::Release { chain: ChainId([1; 32]), release }));
+        assert!(!has_same_registry(&old, &new));
+        assert!(has_same_registry(&new, &new.clone()));
     }
 }
