@@ -26,7 +26,7 @@ one test of the simulation took over 4 minutes on one core. We had suspected fix
 | The wheel builds in its own directory | It had other features than the workspace, and held Cargo's lock while it rebuilt the dependencies |
 | Lints and the wheel build at a low priority | The tests' build, which is the critical path, goes first |
 
-No test was dropped or moved into the simulation.
+No test was dropped or moved into the simulation. On a fresh clone of 109e3893, one run of `.ci/run` took 7 min 43 s on 32 cores, of which the 1,353 Rust tests took 242 s.
 
 ## Unstable tests
 
@@ -35,3 +35,4 @@ No test was dropped or moved into the simulation.
 - `unreadable_checkpoint_hides_no_cosignature_of_an_absent_witness` failed 10 runs of 14 on a bug of the product (`rewritten-history-logged-again.md`), and one of 20 because it
   killed a witness between its cosignature and its reading.
 - `witness_refuses_and_reports_a_cluster_that_was_rolled_back` enrolled a robot after the rollback, and raced with the gap that refuses enrolments.
+- `abandoned_import_of_lost_replicas_becomes_a_finding` failed once, because `cbb status` did not yet report the import. We suspect a follower that lagged. The test now waits for the report.

@@ -1,0 +1,122 @@
+# Causes of seven open recovery seeds
+
+## The problem and the method
+
+A sweep of 2,000 recovery seeds left these seven without a cause. The simulator was built from ca61eb9f with the import's changes, and so
+**without b695e090**. Seeds shift with each commit, so the numbers hold only for that build. We replayed each seed and read its log. For six, we also copied
+the run's bundles out of the process with a debugger, and evaluated them with `verifier/verify_bundle.py` of dca4778a, without its signature checks.
+"Seen" is from a log or a bundle. "Inferred" is from the code. Of the fixes and tests below, only those of 4427 are built. Its test failed without the fix; the seed was not replayed.
+
+In all seven, the product is wrong and the check is right.
+
+| Seed | Function | Cause | Evidence |
+|---|---|---|---|
+| 2335 | `Linker::choose_branch` | Two branches are joined across a hole | Reproduced. b695e090 fixes this bundle, but not a variant |
+| 7651 | The same, and `Timeline::widen` | The same | Inferred. b695e090 probably fixes it |
+| 4427 | `has_same_registry` | The expiry set is not compared | Omission read in the code; its part in the seed inferred |
+| 7111 | `ChainExpiry::judge`, `find_stored_branches` | The verdict depends on a replica's receipt | Receipts seen; the release inferred |
+| 999 | `is_received_after` | An undated record precedes every revocation | Seen |
+| 523 | `add_fork_prefixes`, `Run::list` | No leaf ends at a fork inside a segment | Seen |
+| 3759 | `judge_robot` | A hole inside a first leaf has no verdict | Reproduced |
+
+## 2335 and 7651: an interval lacks the event's true time
+
+**Seen in 2335.** A rollback loses entries 2 to 20 of robot-4. Entries from 21 on are received at 11.991. The robot boots from its old image at 13.189, and
+records new entries 2 to 5, again in boot 1. The bundle has one branch with 0 to 5, a hole, and 21 to 38. The new entry 5 has the HLC 11,996,141, because
+the boot had no time yet. The old entry 21 has an HLC of true time. The fork is reported only at 20.950. The bounds of entry 4 are:
+
+| Evaluation | Upper bound | True time |
+|---|---|---|
+| Without `widen_contradicting_runs`, as in the run | 11.991 | 13.189 |
+| With it (b695e090) | 13.217 | 13.189 |
+| With it, and with the anchor entry 5 removed from the bundle | **11.991** | 13.189 |
+
+**Cause.** `Linker::choose_branch` (evidence, `chain.rs`) appends an entry after a hole to the trunk if `boot >= last.boot && hlc > last.hlc`. A boot from an old
+image satisfies that. `get_proven_times` then carries the old branch's receipt back to the new entries. b695e090 acts only if a beacon before the hole
+contradicts a receipt after it. **The wrong answer remains while the new branch has no saved anchor.** The last row is an edited bundle, not a run.
+
+**Seen in 7651.** After a restore, robot-4 has a `recorder_loss`, and boots from its old image at 29.010. At 29.077 its old entry 15, of 7.450, is dated from 8.984 to 29.007.
+The fork is reported at 29.540. No bundle has that state.
+**Inferred.** The join is the same. 29.007 is the new branch's beacon and 8.984 the old branch's receipt, and `Timeline::widen` swaps the ends of the empty interval.
+b695e090 handles that contradiction.
+
+**Fix.** In `choose_branch`, start a new branch if the boot is equal and the monotonic time decreases across the hole. In 2335 it goes from 14.199 to 11.704.
+That is not enough after a real reboot, which resets the monotonic clock. The complete fix lets no receipt or beacon cross a hole whose ends no hash links,
+at the cost of wider intervals beside holes. Either changes both verifiers, for version 4 of the bundle.
+
+**Test.** One chain, no cluster. Branch A has entries 21 and 22 of boot 1, received at 12 s. Branch B has entries 2 to 4 of boot 1, with a lower HLC and no anchor,
+recorded at 13 s and received at 13.2 s. Expect the interval of entry 4 to contain 13 s. Repeat it with an anchor in B (7651), and with a lower monotonic time in B.
+
+## 4427: a node that has just caught up serves an expired payload
+
+**Seen.** Node 3 has a full disk from 18.478 to 25.118, and cannot write its Raft log. A pass starts at 23.397. The export of 25.228 goes to node 3 alone (by its nonce).
+It has a confirmed registry, and the payloads of `plan` events from 10.718 to 12.758, under a rule of 5 s. Its registry version, 99, is that of bundles from before and after the pass.
+
+**Inferred.** The check's margin is not the cause: a completed pass had marked only events saved before 8.048, so an earlier confirmed answer lacked this payload.
+`QueryEngine::run_attempt` (query, `engine.rs`) starts on the local state while it confirms that state, and keeps the result if `has_same_registry` holds.
+That function compares the registry version, the findings, the log's settings and the shards. A retention command changes none of them. So the answer
+uses the old expiry set and is called confirmed. Any follower that lags behind a pass can do this; it needs no disaster.
+
+**Fix.** Add `&& left.expiry_set.is_same_version(&right.expiry_set)` to `has_same_registry`. `parts.rs` also takes the set from the local state; we did not check whether that state is confirmed.
+
+**Test.** Clone a `ControlState`, apply one `ExtendExpirySet` to the clone, and expect `has_same_registry` to be false.
+
+## 7111: a payload of a fork is served from a replica with a later receipt
+
+**Seen.** Robot-2 has forked. Its new entry 123, of 30.935, has the receipt 32.182 in some bundles and 32.575 in others. A restore had interrupted its upload.
+A pass with a rule of 4 s runs from 36.246 to 37.113, so its cutoff is between the two receipts. Three later bundles have the receipt 32.575 and the payload, while entries 118 to 122 have none.
+
+**Inferred.** The import at 37.353 is not needed. `ChainExpiry::judge` returns `Expired` for the copy of 32.182, which the answer after the pass read.
+The other copy should be `Withheld`, since its clocks are within the bound. But `find_stored_branches` (archive, `decision.rs`) releases every newly withheld block of a
+forked stream, on the assumption that "the store has dropped each duplicate". That holds within one replica only. `compare_run` could also have made the release; the log does not show which.
+The payload is served until a pass has a cutoff after 32.575.
+
+**Fix.** Release a block only if it is shown to differ from the expired entries. For example, keep the last hash of each expired run of a branch in `ExpiredRanges`, and release no record
+that is an ancestor of that hash. That changes the control state's format. A smaller fix has the pass use the latest receipt of all replicas for a forked chain.
+
+**Test.** Two stores with the same forked stream. One record has the receipt 10 s in the first and 12 s in the second. Decide with the cutoff 11 s on the first store, and then on the second.
+Expect `filter_records` to redact the record on both.
+
+## 999: a revoked key's events are not marked
+
+**Seen.** The revocation of robot-0 is confirmed at 9.546. Node 1 has had write failures since 7.322. The cluster loses power at 11.030, and has no control plane until 20.906. The robot reboots at 18.580.
+Two bundles with the unconfirmed registry version 29 have its entries 169 to 175 as `sealed`, with no receipt and no time estimate in the seal. A confirmed answer at 21.575 does not mark entry 172.
+
+**Inferred.** A node that lacked the revocation saved the segment, without a confirmed clock. `is_received_after` (query, `revocation.rs`) returns false for a record with neither time, so
+`Revocations::find_defect` reports nothing. The holder of a revoked key can leave out the estimate at will.
+
+**Fix.** Return true for such a record (`is_none_or`). That alone also marks honest undated records from before a revocation. To avoid that, have the revocation store the last saved sequence of
+each chain, and exempt the records up to it, or those that a record with an earlier receipt follows by hash.
+
+**Test.** `known_issue_record_without_a_receipt_or_an_estimate_precedes_every_revocation` is the smallest. Add its control: an undated record that a record from before the revocation follows stays unmarked.
+
+## 523: no leaf ends at a fork inside a segment
+
+**Seen.** Robot-4 forks at 25, inside the old branch's segment 24 to 26. The old branch ends at 107 and the new one at 57. The bundle also has a resent segment 8 to 24, with a receipt at 24.
+The leaves over entry 24 are 17 to 33 and 24 to 26, and both end in the old branch. The leaf for the fork's prefix is 8 to 23. The Rust verifier reports the run 0 to 57.
+**The Python verifier links the common segments to the other run**, 0 to 107, in which a leaf covers every receipt. So the two verifiers differ.
+
+**Inferred.** `add_fork_prefixes` (transparency, `tree_builder.rs`) logs whole records, so no leaf ends at 24. `Run::list` takes the last run that commits to a segment, and `form_runs` the first.
+`check_run` then has no matching leaf for the receipt at 24. `request_relog` compares only sequences, so no export repairs that.
+
+**Fix.** Split a leaf that crosses the start of a fork, with the hash of the last common entry. Also give `Run::list` and `form_runs` the same order. The order alone only moves the failure to forks whose new branch is longer.
+
+**Test.** In `segments_before_a_fork_get_a_leaf_that_ends_in_no_branch`, fork at 12, inside the record 10 to 14, and expect a leaf that ends at 11. Add a bundle of that shape to the vectors of both verifiers.
+
+## 3759: retention leaves a hole inside a first leaf
+
+**Seen.** This robot has no fork. A rollback loses two trees of shard 2, and the shard is logged again at 18.515. The witness's first leaf is 15 to 34. The log now has the leaves 24 to 25 and 28 to 38.
+The bundle has those entries, and 26 and 27 are expired. The Python `judge_robot` returns `UNCONFIRMED`. Without the segment 24 to 25, it returns `OVERLAPPING`, which verifies.
+
+**Inferred.** `add_proof_sequences` keeps the headers of the leaves that the log can read, and so not of the lost first leaf. `judge_robot` (evidence, `first_version.rs`) excuses a first leaf whose end
+is missing. Here the end, 34, is present, so the leaf is matched, but proves only 28 to 34. Entries 24 and 25 are neither proven nor excused, for ever.
+
+**Fix.** In both verifiers, treat the part of a matched leaf before a hole like a leaf without its end: `Overlapping` if the robot is incomplete. A forger gains nothing, since omitting the end already gives that verdict.
+
+**Test.** A witness states the first leaf 15 to 34. The bundle has 24 to 25 and 28 to 38 with later leaves, and an `expired` defect for 26 to 27. Expect `overlapping`, and still `NotFirst` if the robot is complete.
+
+## Wrong guesses
+
+- We expected the HLC to expose the join in 2335. A boot without an anchor has a lower HLC than every dated entry.
+- We took 7111 for an error of the check, which cannot tell a withheld payload from an expired one. The two receipts on both sides of the cutoff speak against that.
+- A missing payload in a bundle shows no expiry unless the event is selected, because an export redacts the other entries.
