@@ -4,11 +4,12 @@
 //! - [`Recorder`] is the blocking interface behind the C and Python bindings. It embeds the
 //!   library or talks to an agent's socket.
 //! - [`RequestExecutor`] and [`ClientConnection`] are the two ends of that protocol without their I/O, so a
-//!   simulation can drive them.
+//!   simulation can drive them. [`ArrivalLog`] dates the bytes between them.
 //! - `replay` reads MCAP recordings, and `vda5050` observes a fleet's MQTT traffic.
 
 #![allow(clippy::disallowed_methods, reason = "runs only on a real machine")]
 
+mod arrival_log;
 mod client;
 mod connection_sources;
 mod error;
@@ -29,6 +30,7 @@ mod stream;
 #[cfg(feature = "vda5050")]
 pub mod vda5050;
 
+pub use arrival_log::ArrivalLog;
 pub use client::{ClientConnection, RetainedKey, Transport};
 pub use error::AgentError;
 pub use executor::{ConnectionEnd, RequestExecutor};

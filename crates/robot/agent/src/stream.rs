@@ -3,7 +3,6 @@
 //! The kernel keeps no such time. So the count of unread bytes is sampled, and the bytes that one
 //! sample adds arrived after the sample before it.
 
-use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -18,15 +17,12 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::{FsWord, fstatfs};
 
+use crate::arrival_log::ArrivalLog;
 use crate::socket_age::find_socket_age;
 
 /// The file system of anonymous pipes.
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// A stream with this many unread bytes may be full, so that its producer's write blocks.
-const MIN_FULL_BYTES: u64 = 4096;
-/// A full stream slows its producer. Beyond this time, the blocked write counts as input that waited.
-const MAX_BACKPRESSURE_NS: u64 = 2_000_000_000;
 
 /// Samples all input streams of an agent on one thread.
 pub struct StreamMonitor {
@@ -92,7 +88,7 @@ impl StreamMonitor {
     pub fn add_stream(&self, descriptor: OwnedFd, empty_time: u64) -> io::Result<Arc<InputStream>> {
         let file = File::from(descriptor);
         let metadata = file.metadata()?;
-        let log = Mutex::new(ArrivalLog { sample_time: empty_time, ..ArrivalLog::default() });
+        let log = Mutex::new(ArrivalLog::new(empty_time));
         let stream =
             Arc::new(InputStream { is_regular_file: metadata.is_file(), file, log, is_finished: false.into() });
         stream.take_sample(&mut stream.log.lock());
@@ -121,52 +117,6 @@ impl InputQueue for StreamMonitor {
         // A stream is added before the accept time passes it.
         let accept_time = self.accept_time.load(Ordering::SeqCst);
         self.list_streams().iter().map(|stream| stream.log.lock().get_executed_time()).fold(accept_time, u64::min)
-    }
-}
-
-#[derive(Default)]
-struct ArrivalLog {
-    /// The unread bytes in order, as counts with their arrival.
-    unread: VecDeque<(u64, Arrival)>,
-    unread_bytes: u64,
-    /// The arrival of the bytes that are read and not yet executed.
-    executing: Option<Arrival>,
-    /// Bytes that `unread` lacks arrive after this time.
-    sample_time: u64,
-    /// `earliest` of the latest arrival.
-    growth_time: u64,
-    /// When the stream was last seen full for longer than [`MAX_BACKPRESSURE_NS`].
-    blocked_time: Option<u64>,
-    /// When the agent began to end the stream, if the producer had not ended it.
-    interrupt_time: Option<u64>,
-}
-
-impl ArrivalLog {
-    /// Notes that the stream had `unread_bytes` at some time from `start` to `end`.
-    fn add_sample(&mut self, unread_bytes: u64, start: u64, end: u64) {
-        self.blocked_time.take_if(|time| self.sample_time > *time + MAX_BACKPRESSURE_NS);
-        if unread_bytes > self.unread_bytes {
-            let earliest = self.blocked_time.take().map_or(self.sample_time, |_| self.growth_time);
-            self.unread.push_back((unread_bytes - self.unread_bytes, Arrival { earliest, latest: end }));
-            (self.unread_bytes, self.growth_time) = (unread_bytes, self.sample_time);
-        } else if unread_bytes >= MIN_FULL_BYTES && start > self.growth_time + MAX_BACKPRESSURE_NS {
-            self.blocked_time = Some(start);
-        } else if unread_bytes == 0 {
-            // A terminal discards its unread input at an interrupt.
-            self.unread.clear();
-            self.unread_bytes = 0;
-        }
-        self.sample_time = start;
-    }
-
-    fn find_unexecuted(&self) -> Option<Arrival> {
-        self.executing.or(self.unread.front().map(|(_, arrival)| *arrival))
-    }
-
-    /// Returns a time before which every write to the stream is executed.
-    fn get_executed_time(&self) -> u64 {
-        let write_time = self.blocked_time.map_or(self.sample_time, |_| self.growth_time);
-        self.find_unexecuted().map_or(write_time, |arrival| arrival.earliest.min(write_time))
     }
 }
 
@@ -208,23 +158,13 @@ impl InputStream {
     pub(crate) fn read_chunk<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<(&'a [u8], Arrival)>> {
         let log = &mut *self.log.lock();
         self.take_sample(log);
-        let unsampled = (u64::MAX, Arrival { earliest: log.sample_time, latest: log.sample_time });
-        let (byte_count, arrival) = log.unread.front().copied().unwrap_or(unsampled);
-        let limit = byte_count.min(buffer.len() as u64) as usize;
+        let limit = log.count_next_bytes().min(buffer.len() as u64) as usize;
         let length = (&self.file).read(&mut buffer[..limit])?;
-        if let Some((byte_count, _)) = log.unread.front_mut() {
-            *byte_count -= length as u64;
-            log.unread_bytes -= length as u64;
-            if *byte_count == 0 {
-                log.unread.pop_front();
-            }
-        }
-        log.executing = (length > 0).then_some(arrival);
-        Ok(log.executing.map(|arrival| (&buffer[..length], arrival)))
+        Ok(log.add_read(length as u64).map(|arrival| (&buffer[..length], arrival)))
     }
 
     pub(crate) fn mark_executed(&self) {
-        self.log.lock().executing = None;
+        self.log.lock().mark_executed();
     }
 
     /// Notes that the agent ends the stream now, unless the producer has already closed its end.
@@ -233,12 +173,12 @@ impl InputStream {
         let poll = || rustix::event::poll(&mut descriptors, Some(&Timespec::default()));
         // Without `IN`, only a hang-up or an error is an event.
         if rustix::io::retry_on_intr(poll) != Ok(1) {
-            self.log.lock().interrupt_time.get_or_insert(time);
+            self.log.lock().add_interrupt(time);
         }
     }
 
     pub(crate) fn get_interrupt_time(&self) -> Option<u64> {
-        self.log.lock().interrupt_time
+        self.log.lock().get_interrupt_time()
     }
 
     pub(crate) fn mark_finished(&self) {
@@ -249,16 +189,14 @@ impl InputStream {
     pub(crate) fn has_unread_input_before(&self, time: u64) -> bool {
         let log = &mut *self.log.lock();
         self.take_sample(log);
-        log.unread.front().is_some_and(|(_, arrival)| arrival.earliest < time)
+        log.find_unread().is_some_and(|arrival| arrival.earliest < time)
     }
 
     /// Returns the monotonic time from which input is lost if the stream is closed now.
     pub(crate) fn find_loss_start(&self) -> Option<u64> {
         let log = &mut *self.log.lock();
         self.take_sample(log);
-        (log.find_unexecuted().map(|arrival| arrival.earliest))
-            .or(log.blocked_time.map(|_| log.growth_time))
-            .or((self.count_unread_bytes() > 0).then_some(log.sample_time))
+        log.find_loss_start(self.count_unread_bytes() > 0)
     }
 }
 
@@ -272,29 +210,6 @@ pub(crate) fn poll_readable(descriptor: &impl AsFd, timeout: Option<Duration>) -
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const INTERVAL_NS: u64 = SAMPLE_INTERVAL.as_nanos() as u64;
-
-    /// Returns the byte count and the first and last sample index of each arrival.
-    fn list_arrivals(samples: &[u64]) -> Vec<[u64; 3]> {
-        let mut log = ArrivalLog::default();
-        for (index, unread_bytes) in (0..).zip(samples) {
-            log.add_sample(*unread_bytes, index * INTERVAL_NS, index * INTERVAL_NS);
-        }
-        log.unread.iter().map(|(count, it)| [*count, it.earliest / INTERVAL_NS, it.latest / INTERVAL_NS]).collect()
-    }
-
-    #[test]
-    fn dates_bytes_between_two_samples() {
-        assert_eq!(list_arrivals(&[vec![0, 0], vec![10; 50], vec![30]].concat()), [[10, 1, 2], [20, 51, 52]]);
-    }
-
-    #[test]
-    fn dates_a_write_that_was_blocked_for_long_from_when_the_stream_filled() {
-        let list_after = |count| list_arrivals(&[vec![0, 0], vec![8192; count], vec![8200]].concat());
-        assert_eq!(list_after(10)[1], [8, 11, 12]);
-        assert_eq!(list_after(50)[1], [8, 1, 52]);
-    }
 
     #[test]
     fn dates_only_the_waiting_bytes_of_an_inherited_socket_or_named_pipe_from_before_the_agent() {
