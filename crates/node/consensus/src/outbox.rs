@@ -310,8 +310,7 @@ impl Member {
 
     /// Whether the control state or a pending declaration says that the data of `node` is gone.
     pub fn is_declared_lost(&self, node: NodeId) -> bool {
-        self.outbox.lock().declarations.contains_key(&node)
-            || self.get_state().nodes.get(node).is_some_and(|node| node.status.is_gone())
+        self.outbox.lock().declarations.contains_key(&node) || self.get_state().nodes.is_gone(node)
     }
 
     pub async fn save_loss_declaration(&self, declaration: LossDeclaration) {

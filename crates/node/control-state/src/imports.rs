@@ -14,7 +14,7 @@ use crate::{CommandError, ControlState, QUORUM_SIZE, Robot, validate_name};
 pub struct PendingImport {
     pub started_at: i64,
     /// The lost nodes of one replica set whose disks have not been imported. It is empty for the import of one disk.
-    pub lost_nodes: Vec<NodeId>,
+    pub lost_nodes: BTreeSet<NodeId>,
     /// The names of the robots. A name stands for its namesakes too.
     pub robots: BTreeSet<String>,
 }
@@ -110,17 +110,24 @@ impl ControlState {
         Arc::make_mut(self.imports.0.entry(name).or_insert_with(create_import))
     }
 
+    /// Awaits the lost replicas of the sets and robots that a restoration has recovered after the declarations.
+    pub(crate) fn await_all_lost_replicas(&mut self, time: i64) {
+        for node in self.nodes.clone().iter().filter(|node| node.status.is_gone()) {
+            self.await_lost_replicas(node.id, time);
+        }
+    }
+
     fn await_lost_replicas(&mut self, node: NodeId, time: i64) {
         for shard in self.shards.clone().iter_node(node) {
             let robots = self.robots.iter_shard(shard.id).filter(|robot| !robot.is_recorder);
             let robots = Vec::from_iter(robots.map(|robot| robot.name.clone()));
             for set in shard.previous.iter().chain([&shard.replicas]).map(|set| BTreeSet::from(*set)) {
-                let is_gone = |id: &NodeId| self.nodes.get(*id).is_some_and(|node| node.status.is_gone());
-                let lost_nodes = Vec::from_iter(set.iter().copied().filter(is_gone));
+                let lost_nodes = Vec::from_iter(set.iter().copied().filter(|id| self.nodes.is_gone(*id)));
                 if lost_nodes.contains(&node) && lost_nodes.len() >= QUORUM_SIZE && !robots.is_empty() {
                     let name = set.iter().fold("replicas".to_owned(), |name, id| format!("{name}-{id}"));
                     let import = self.start_import(name, time);
-                    import.lost_nodes = lost_nodes;
+                    // A node that has returned with an empty disk is no longer gone, but its old disk is still awaited.
+                    import.lost_nodes.extend(lost_nodes);
                     import.robots.extend(robots.iter().cloned());
                 }
             }

@@ -160,6 +160,11 @@ impl Nodes {
         self.iter().filter(|node| node.status != NodeStatus::Removed)
     }
 
+    /// Whether node `id` is lost or removed.
+    pub fn is_gone(&self, id: NodeId) -> bool {
+        self.get(id).is_some_and(|node| node.status.is_gone())
+    }
+
     /// Returns the number of nodes that are not removed.
     pub fn count_members(&self) -> usize {
         self.by_id.len() - self.removed_count

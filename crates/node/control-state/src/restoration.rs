@@ -73,6 +73,10 @@ impl ControlState {
     }
 
     pub(crate) fn complete_restoration(&mut self, time: i64) -> Result<(), CommandError> {
+        // A stored command of an earlier release must not change a table which that release lacks.
+        if self.is_being_restored() && self.lineage.has_eras() {
+            self.await_all_lost_replicas(time);
+        }
         self.restorations.iter_mut().filter(|it| it.time == i64::MAX).for_each(|restoration| restoration.time = time);
         self.end_restoration_gaps(time)
     }

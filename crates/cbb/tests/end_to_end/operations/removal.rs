@@ -198,8 +198,8 @@ async fn abandoned_import_of_lost_replicas_becomes_a_finding() {
     for index in removed {
         cluster.nodes.kill_node(index).await.unwrap();
     }
-    // The node that reports the status can be a follower, which applies a command after the leader.
-    let name = wait_until("the import is pending", async || find_pending_import(&cluster).await).await;
+    // The commit of the second declaration starts the import, and precedes both removals.
+    let name = find_pending_import(&cluster).await.expect("the import is pending");
     let command = format!("node abandon-import {name}");
     cluster.run(&command).await.assert_success();
     wait_until("the import has ended", async || find_pending_import(&cluster).await.is_none().then_some(())).await;

@@ -58,13 +58,12 @@ struct Planner<'a> {
 impl Planner<'_> {
     /// Restores the third copy without waiting for running copies, because redundancy comes first.
     fn replace_failed_replica(&mut self, shard: &Shard) {
-        let is_lost = |id: &NodeId| self.state.nodes.get(*id).is_some_and(|node| node.status.is_gone());
         let live_count = shard.replicas.iter().filter(|id| self.health.live.contains(id)).count();
         // Without a live quorum the old set cannot be fenced, so only an operator may decide.
         let failed = shard
             .replicas
             .into_iter()
-            .find(|id| is_lost(id) || (live_count >= QUORUM_SIZE && self.health.dead.contains(id)));
+            .find(|id| self.state.nodes.is_gone(*id) || (live_count >= QUORUM_SIZE && self.health.dead.contains(id)));
         if let Some(failed) = failed
             && let Some(target) = self.choose_target(shard, failed, |_| true)
         {

@@ -312,6 +312,38 @@ fn lost_replicas_are_awaited_until_no_write_quorum_is_missing() {
     }
 }
 
+fn declare_lost(state: &mut ControlState, node: NodeId) {
+    let change = Command::SetNodeStatus { node, status: NodeStatus::Lost, time: 10, actor: "alice".into() };
+    let import = Command::Import(ImportCommand::AwaitLostReplicas { node, time: 10 });
+    state.apply(Command::Atomic(vec![change, import])).unwrap();
+}
+
+fn list_awaited_nodes(state: &ControlState) -> Vec<Vec<u32>> {
+    state.imports.iter().map(|(_, import)| import.lost_nodes.iter().map(|node| node.0).collect()).collect()
+}
+
+#[test]
+fn third_loss_keeps_the_old_disk_of_a_reactivated_node_awaited() {
+    let mut state = create_state(3, 3);
+    populate_site(&mut state, 1);
+    (1..=2).for_each(|node| declare_lost(&mut state, NodeId(node)));
+    let (node, status) = (NodeId(1), NodeStatus::Active);
+    state.apply(Command::SetNodeStatus { node, status, time: 20, actor: "alice".into() }).unwrap();
+    declare_lost(&mut state, NodeId(3));
+    assert_eq!(list_awaited_nodes(&state), [[1, 2, 3]]);
+}
+
+#[test]
+fn robot_that_a_restoration_recovers_after_the_declarations_awaits_its_lost_replicas() {
+    let mut old = create_state(3, 3);
+    let mut state = restore_backup(&old);
+    populate_site(&mut old, 1);
+    (1..=2).for_each(|node| declare_lost(&mut state, NodeId(node)));
+    recover_changes(&mut state, &old);
+    state.apply(Command::CompleteRestoration { time: 20 }).unwrap();
+    assert_eq!(list_awaited_nodes(&state), [[1, 2]]);
+}
+
 #[test]
 fn hold_whose_name_was_reused_is_recovered_under_another_name() {
     let create_hold = |state: &mut ControlState, site, from, created_at| {

@@ -278,24 +278,27 @@ impl Context {
         sources.insert(self.node_id, was_up_to_date);
 
         // A set is covered by a quorum that has forgotten nothing, or else by all that remain of it.
-        let is_covered = |replicas: &ReplicaSet| {
+        let is_covered = |replicas: &ReplicaSet, is_lost: &dyn Fn(NodeId) -> bool| {
             replicas.iter().filter(|node| sources.get(node) == Some(&true)).count() >= QUORUM_SIZE
-                || replicas.iter().all(|node| sources.contains_key(node) || self.control.is_declared_lost(*node))
+                || replicas.iter().all(|node| sources.contains_key(node) || is_lost(*node))
         };
-        let is_past_covered = shard.previous.iter().all(is_covered);
-        let is_present_covered = is_covered(&shard.replicas);
+        let mut sets = shard.previous.iter().chain([&shard.replicas]);
+        let is_recovered = sets.all(|set| is_covered(set, &|node| self.control.is_declared_lost(node)));
         {
             let mut recovery = self.repair.recovery.write();
             if recovery.generation != generation {
                 return;
             }
-            if !was_up_to_date && is_past_covered && is_present_covered {
+            if !was_up_to_date && is_recovered {
                 recovery.shards.insert(shard.id, Some(state.version));
                 // The archive can have key entries that are newer than a restored registry.
                 self.ingest.unchecked_robots.add_robots(list_robots(state, shard));
             }
         }
-        let is_copied = if shard.previous.is_empty() { is_present_covered } else { is_past_covered };
+        // The report can clear `shard.previous`, from which the commit of a loss derives the pending import.
+        // So a declaration that is only in an outbox does not count here.
+        let copied_sets = if shard.previous.is_empty() { &[shard.replicas][..] } else { &shard.previous };
+        let is_copied = copied_sets.iter().all(|set| is_covered(set, &|node| state.nodes.is_gone(node)));
         if is_copied && shard.replicas.contains(&self.node_id) && !shard.copied_by.contains(&self.node_id) {
             let command = Command::ShardCopied { shard: shard.id, epoch: shard.epoch, node: self.node_id };
             if let Err(error) = self.control.propose(command).await {

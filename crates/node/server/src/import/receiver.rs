@@ -139,7 +139,7 @@ async fn list_loss_annotations(node: &Node) -> Vec<Command> {
     commands
 }
 
-fn list_node_names(state: &ControlState, nodes: &[NodeId]) -> String {
+fn list_node_names(state: &ControlState, nodes: &BTreeSet<NodeId>) -> String {
     Vec::from_iter(nodes.iter().filter_map(|node| Some(state.nodes.get(*node)?.name.as_str()))).join(", ")
 }
 

@@ -282,7 +282,7 @@ impl Driver<'_> {
     }
 
     /// Requests `action` on `node` until that succeeds, or for [`MEMBERSHIP_TIMEOUT`].
-    async fn change_membership(&mut self, node: usize, action: MembershipAction) -> Option<()> {
+    pub async fn change_membership(&mut self, node: usize, action: MembershipAction) -> Option<()> {
         let request = Request::post(MEMBERSHIP_PATH, &MembershipChange { node: format_node_name(node), action });
         let deadline = Instant::now() + MEMBERSHIP_TIMEOUT;
         while self.send_request::<()>(request.clone()).await.is_none() {

@@ -58,4 +58,6 @@ async fn finish_run(mut driver: Driver<'_>) {
 }
 
 #[cfg(test)]
+mod lost_replica_tests;
+#[cfg(test)]
 mod tests;
