@@ -35,4 +35,5 @@ No test was dropped or moved into the simulation. On a fresh clone of 109e3893, 
 - `unreadable_checkpoint_hides_no_cosignature_of_an_absent_witness` failed 10 runs of 14 on a bug of the product (`rewritten-history-logged-again.md`), and one of 20 because it
   killed a witness between its cosignature and its reading.
 - `witness_refuses_and_reports_a_cluster_that_was_rolled_back` enrolled a robot after the rollback, and raced with the gap that refuses enrolments.
-- `abandoned_import_of_lost_replicas_becomes_a_finding` failed once, because `cbb status` did not yet report the import. We suspected a follower that lagged, but the test also timed out once while it waited for the report. It has failed two of the last three runs of CI, and the cause is open.
+- `abandoned_import_of_lost_replicas_becomes_a_finding` failed once, because `cbb status` did not yet report the import. We suspected a follower that lagged, and let the test wait, which then timed out.
+  It was a bug of the product (`import.md`), and the test no longer waits for the report.

@@ -35,5 +35,15 @@ The mechanism was written before any of its tests ran.
 - A removed node used to be kept off, and now runs for its hand-off. It kept answering queries from its last state, with an unconfirmed registry, and a client that
   listed it first never saw a complete answer. It now answers 503, so the client asks a member.
 
-**Tests.** The end-to-end tests `operations/removal.rs`, `operations/backup/import.rs` and `operations/backup/later_changes.rs`, `control_state/superseded.rs`,
+## A pending import that was never recorded
+
+Two removal tests failed two runs of CI in three. The commit of a loss starts the import, from the shard's current and earlier replica sets. But a replica
+excused a node as soon as the declaration was in its own outbox, which is drained every 100 ms. If two copies ended in that time, they cleared the earlier set,
+and the commit found no set with two lost nodes. The first guess, a follower that lagged, was wrong.
+
+A replica now reports its copy only for losses that are committed. The report needs a leader anyway, so this delays nothing. Its own recovery still counts a pending
+declaration, because a cluster without a majority must answer. The simulation declares the second loss in seven phases of the move, and two of them failed before.
+The same reading found two more holes: a third loss dropped a reactivated node from the import, and a restoration awaited no set that it recovered after the declarations.
+
+**Tests.** `recovery/lost_replica_tests.rs` of the simulation, the end-to-end tests `operations/removal.rs`, `operations/backup/import.rs` and `operations/backup/later_changes.rs`, `control_state/superseded.rs`,
 and the simulation's recovery seeds, which import every abandoned disk at their end.

@@ -23,7 +23,7 @@ enum SecondDeclaration {
     /// At once, so that both declarations are in the outboxes together.
     BeforeMove,
     /// This long after the first replica has been replaced. The new replicas then retry their copy every 50 to 400 ms,
-    /// and an outbox is drained every 100 ms. So for most delays a copy ends while the declaration is not committed.
+    /// and an outbox is drained every 100 ms. So after a short delay a copy ends while the declaration is not committed.
     AfterMove(Duration),
 }
 
