@@ -40,8 +40,8 @@ pub(crate) struct ConnectionSources {
     own: Option<Source>,
     /// `None` for a stream, whose watermark is the last time at which the agent saw it empty.
     registration: Option<Registration>,
-    /// Whether the start of a line holds back the watermark of a stream.
-    has_partial_line: bool,
+    /// Whether the connection can have events that the agent has not executed.
+    has_backlog: bool,
     inputs: BTreeMap<String, Source>,
     /// With a timeout, only requests advance the inputs.
     input_timeout_ms: Option<u64>,
@@ -57,7 +57,7 @@ impl ConnectionSources {
             program,
             own: None,
             registration: None,
-            has_partial_line: false,
+            has_backlog: false,
             inputs,
             input_timeout_ms: None,
             input_advance_time: 0,
@@ -96,15 +96,20 @@ impl ConnectionSources {
         })
     }
 
-    /// Holds the watermark of a stream before the line that began at `line_time`, or releases it.
-    pub fn set_partial_line(&mut self, line_time: Option<u64>) {
-        let had_partial_line = std::mem::replace(&mut self.has_partial_line, line_time.is_some());
-        match (line_time, &self.own) {
-            _ if self.is_registered() => {}
+    /// Notes that the connection can have unexecuted events from `backlog_time` on, or has none. That holds the
+    /// watermark of a stream, whose timeout then applies.
+    pub fn set_backlog(&mut self, backlog_time: Option<u64>) {
+        let had_backlog = std::mem::replace(&mut self.has_backlog, backlog_time.is_some());
+        match (backlog_time, &self.own) {
+            (_, Some(source)) if self.is_registered() => {
+                if self.has_backlog != had_backlog {
+                    source.set_backlog(self.has_backlog);
+                }
+            }
             (Some(time), _) => {
                 self.get_or_register_stream(None, time).advance_watermark(time.saturating_sub(DEFAULT_MAX_AGE_NS))
             }
-            (None, Some(source)) if had_partial_line => source.follow_input(),
+            (None, Some(source)) if had_backlog => source.follow_input(),
             (None, _) => {}
         }
     }
@@ -151,7 +156,7 @@ impl ConnectionSources {
     }
 
     pub fn close_source(&mut self) {
-        self.registration = None;
+        (self.registration, self.has_backlog) = (None, false);
         self.own.take().into_iter().for_each(Source::close);
     }
 

@@ -17,6 +17,8 @@ use crate::stamps::{StampClock, StampError};
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// This many waiting commands in a row can have filled the client's socket, although no event says `queued`.
 const CONGESTED_COMMAND_COUNT: usize = 32;
+/// An unregistered client that has read all responses, and then writes nothing for this long, has an empty buffer.
+const BACKLOG_TIMEOUT_NS: u64 = 250_000_000;
 
 #[derive(Debug, thiserror::Error)]
 enum RequestError {
@@ -61,6 +63,12 @@ pub struct RequestExecutor {
     /// The arrival of the first byte of the splitter's partial line.
     line_arrival: Option<Arrival>,
     is_spool_stalled: bool,
+    /// The sync of a retraction has failed or timed out, so that no further response waits for that sync.
+    is_sync_stalled: bool,
+    /// Since when the stream is empty and its client has read all responses.
+    idle_time: Option<u64>,
+    /// While the stream is not read, the monotonic time before which all its input is executed.
+    unread_time: Option<u64>,
     /// The monotonic time of the last request that states it, if the client can have queued further events.
     backlog_time: Option<i64>,
     /// The number of retained events whose default source is unknown. They replace no earlier value, and no later
@@ -89,6 +97,9 @@ impl RequestExecutor {
             splitter: LineSplitter::default(),
             line_arrival: None,
             is_spool_stalled: false,
+            is_sync_stalled: false,
+            idle_time: None,
+            unread_time: None,
             backlog_time: None,
             unattributed_value_count: 0,
             waiting_commands: None,
@@ -112,8 +123,56 @@ impl RequestExecutor {
             append_line(output, &response);
         }
         self.line_arrival = splitter.has_partial_line().then(|| self.line_arrival.unwrap_or(arrival));
-        self.splitter = splitter;
-        self.sources.set_partial_line(self.line_arrival.map(|arrival| arrival.earliest));
+        (self.splitter, self.idle_time) = (splitter, None);
+        self.update_backlog();
+        self.sync_retraction().await;
+    }
+
+    /// Returns the monotonic time from which the client can have events in its own buffer.
+    fn get_buffer_time(&self) -> Option<i64> {
+        let commands = self.waiting_commands.filter(|&(count, _)| count >= CONGESTED_COMMAND_COUNT);
+        self.backlog_time.or(commands.map(|(_, time)| time.cast_signed()))
+    }
+
+    fn update_backlog(&mut self) {
+        let buffer_time = self.get_buffer_time().map(|time| time.max(0).cast_unsigned());
+        let line_time = self.line_arrival.map(|arrival| arrival.earliest);
+        self.sources.set_backlog([buffer_time, line_time, self.unread_time].into_iter().flatten().min());
+    }
+
+    /// Whether an unregistered client can have buffered events. The caller must then call
+    /// [`RequestExecutor::handle_idle_stream`] periodically, or the stream's timeout declares a loss.
+    pub fn has_stream_backlog(&self) -> bool {
+        !self.sources.is_registered() && self.get_buffer_time().is_some()
+    }
+
+    /// Notes that the stream is empty, and that its client has read all responses.
+    pub fn handle_idle_stream(&mut self) {
+        let now = self.robot.get_monotonic_time();
+        if self.has_stream_backlog() && now - *self.idle_time.get_or_insert(now) >= BACKLOG_TIMEOUT_NS {
+            (self.backlog_time, self.waiting_commands) = (None, None);
+            self.update_backlog();
+        }
+    }
+
+    /// Notes that the stream is not read from the monotonic time `unread_time` on, or with `None` that it is read again.
+    /// In between, the robot's input queue may pass that time.
+    pub fn set_unread_time(&mut self, unread_time: Option<u64>) {
+        self.unread_time = unread_time;
+        self.update_backlog();
+    }
+
+    /// Precedes the responses, so that no crash leaves the span of an answered event or report covered.
+    async fn sync_retraction(&mut self) {
+        if !self.robot.has_unsynced_retraction() {
+            self.is_sync_stalled = false;
+        } else if !self.is_sync_stalled {
+            self.is_sync_stalled = !self.flush_with_timeout().await;
+        }
+    }
+
+    async fn flush_with_timeout(&self) -> bool {
+        matches!(tokio::time::timeout(WRITE_STALL_TIMEOUT, self.robot.flush()).await, Ok(Ok(())))
     }
 
     /// Executes the last line of a stream that has ended, if it lacks its line end.
@@ -137,11 +196,8 @@ impl RequestExecutor {
     pub fn finish(&mut self, end: ConnectionEnd, unexecuted_time: Option<u64>) {
         let now = self.robot.get_monotonic_time();
         // The watermark of a registered source already precedes its backlog.
-        let has_stream_backlog =
-            !self.sources.is_registered() && end != ConnectionEnd::Closed { has_unread_responses: false };
-        let commands = self.waiting_commands.filter(|&(count, _)| count >= CONGESTED_COMMAND_COUNT);
-        let backlog_time =
-            self.backlog_time.or(commands.map(|(_, time)| time.cast_signed())).filter(|_| has_stream_backlog);
+        let is_buffer_lost = self.has_stream_backlog() && end != ConnectionEnd::Closed { has_unread_responses: false };
+        let backlog_time = self.get_buffer_time().filter(|_| is_buffer_lost);
         let input_time = self.line_arrival.map(|arrival| arrival.earliest).or(unexecuted_time);
         let value_time = (self.unattributed_value_count > 1).then_some(now);
         if let Some(time) =
@@ -252,8 +308,7 @@ impl RequestExecutor {
         if !self.robot.is_write_buffer_congested() {
             self.is_spool_stalled = false;
         } else if !self.is_spool_stalled {
-            let flush = tokio::time::timeout(WRITE_STALL_TIMEOUT, self.robot.flush());
-            self.is_spool_stalled = !matches!(flush.await, Ok(Ok(())));
+            self.is_spool_stalled = !self.flush_with_timeout().await;
         }
     }
 

@@ -5,7 +5,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 
 use crate::executor::{ConnectionEnd, RequestExecutor};
@@ -15,6 +15,8 @@ use crate::stream::InputStream;
 const READ_BUFFER_BYTES: usize = 32 << 10;
 /// How long a stopping agent executes the requests that it has received, before it declares them lost.
 pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The interval at which a session checks a stream with a backlog, or one whose responses cannot be written.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Dropping a session ends its sources, and declares the input that it has not executed as lost.
 pub(crate) struct Session {
@@ -40,8 +42,10 @@ impl Session {
         }
     }
 
-    /// Blocks until the stream is readable.
-    pub(crate) fn wait_for_input(&mut self) -> io::Result<()> {
+    /// Blocks until the stream is readable, and returns `true`. If the client can have a backlog, it returns `false`
+    /// after [`POLL_INTERVAL`] without input.
+    pub(crate) fn wait_for_input(&mut self) -> io::Result<bool> {
+        let timeout = self.executor.has_stream_backlog().then_some(POLL_INTERVAL);
         let has_exited = match self
             .executor
             .get_monitored_peer()
@@ -49,7 +53,8 @@ impl Session {
         {
             Some(Ok(process)) => {
                 let mut descriptors = [PollFd::new(process, PollFlags::IN), PollFd::new(&*self.stream, PollFlags::IN)];
-                retry_on_intr(|| poll(&mut descriptors, None))?;
+                let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+                retry_on_intr(|| poll(&mut descriptors, timeout.as_ref()))?;
                 !descriptors[0].revents().is_empty()
             }
             Some(Err(error)) => *error == Errno::SRCH,
@@ -58,7 +63,28 @@ impl Session {
         if has_exited {
             self.executor.handle_process_exit();
         }
-        self.stream.wait_until_readable(None).map(drop)
+        self.stream.wait_until_readable(timeout)
+    }
+
+    /// Notes that no response waits for the client.
+    pub(crate) fn handle_read_responses(&mut self) {
+        if self.executor.has_stream_backlog() && !self.has_unread_responses && self.stream.find_loss_start().is_none() {
+            self.executor.handle_idle_stream();
+        }
+    }
+
+    /// Notes that the stream is not read, because its client reads no responses. The connection's source then holds
+    /// the watermark in place of the stream, so that the source's timeout applies.
+    pub(crate) fn pause_input(&mut self) {
+        self.executor.set_unread_time(Some(self.stream.get_executed_time()));
+        self.stream.set_paused(true);
+    }
+
+    /// Ends the state that [`Session::pause_input`] has set, if any.
+    pub(crate) fn resume_input(&mut self) {
+        if self.stream.set_paused(false) {
+            self.executor.set_unread_time(None);
+        }
     }
 
     /// Reads from the readable stream, executes each line that ends, and appends the responses to `output`.

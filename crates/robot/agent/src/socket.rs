@@ -3,6 +3,7 @@
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
 use std::net::Shutdown;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
@@ -20,7 +21,7 @@ use crate::AgentError;
 use crate::executor::RequestExecutor;
 use crate::messages::{Response, append_line};
 use crate::peer::{Peer, RetainedWriters};
-use crate::session::{STOP_TIMEOUT, Session};
+use crate::session::{POLL_INTERVAL, STOP_TIMEOUT, Session};
 use crate::stream::{InputStream, StreamMonitor, poll_readable};
 
 const MAX_CONNECTION_COUNT: usize = 256;
@@ -149,6 +150,7 @@ async fn serve_connection(
     mut is_stopped: watch::Receiver<()>,
 ) -> io::Result<()> {
     stream.set_nonblocking(false)?;
+    stream.set_write_timeout(Some(POLL_INTERVAL))?;
     let stream = Arc::new(stream);
     let thread_input = input.clone();
     let (thread_stream, (abort, aborted)) = (stream.clone(), tokio::sync::oneshot::channel::<()>());
@@ -163,12 +165,12 @@ async fn serve_connection(
         })
     });
     tokio::select! {
-           result = &mut thread => return result?,
-           _ = is_stopped.changed() => {
-    input.interrupt();
-    stream.shutdown(Shutdown::Read)?;
+        result = &mut thread => return result?,
+        _ = is_stopped.changed() => {
+            input.interrupt();
+            stream.shutdown(Shutdown::Read)?;
+        }
     }
-       }
     if let Ok(result) = tokio::time::timeout(STOP_TIMEOUT, &mut thread).await {
         return result?;
     }
@@ -179,7 +181,12 @@ async fn serve_connection(
 
 /// Returns how long it waited. A thread that waits in `read` instead would also wake whenever the
 /// client reads a response.
-fn wait_for_request(input: &InputStream, session: &mut Session, is_in_burst: bool) -> io::Result<Duration> {
+fn wait_for_request(
+    stream: &UnixStream,
+    input: &InputStream,
+    session: &mut Session,
+    is_in_burst: bool,
+) -> io::Result<Duration> {
     let start = Instant::now();
     while is_in_burst && start.elapsed() < BURST_INTERVAL {
         if input.wait_until_readable(Some(Duration::ZERO))? {
@@ -187,20 +194,46 @@ fn wait_for_request(input: &InputStream, session: &mut Session, is_in_burst: boo
         }
         std::thread::yield_now();
     }
-    session.wait_for_input()?;
+    while !session.wait_for_input()? {
+        if !has_unread_output(stream) {
+            session.handle_read_responses();
+        }
+    }
     Ok(start.elapsed())
 }
 
+/// Whether the peer of `stream` has not read all that was written to it.
+fn has_unread_output(stream: &UnixStream) -> bool {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: the request writes one `c_int`, and `stream` is open.
+    let status = unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+    status != 0 || byte_count > 0
+}
+
+/// Writes all of `lines`, and pauses `session` while the write is blocked.
+fn write_responses(mut stream: &UnixStream, mut lines: &[u8], session: &mut Session) -> io::Result<()> {
+    while !lines.is_empty() {
+        match stream.write(lines) {
+            Ok(length) => lines = &lines[length..],
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => session.pause_input(),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
 /// Blocks its thread on `stream`, whose reading end is `input`.
-async fn serve_requests(mut stream: &UnixStream, input: &InputStream, mut session: Session) -> io::Result<()> {
+async fn serve_requests(stream: &UnixStream, input: &InputStream, mut session: Session) -> io::Result<()> {
     let mut lines = Vec::new();
     let mut is_in_burst = false;
     loop {
-        is_in_burst = wait_for_request(input, &mut session, is_in_burst)? < BURST_INTERVAL;
+        is_in_burst = wait_for_request(stream, input, &mut session, is_in_burst)? < BURST_INTERVAL;
         let is_open = session.handle_input(&mut lines).await;
         // The requests of a client that has exited are still recorded.
         session.has_unread_responses =
-            session.has_unread_responses || is_open.is_err() || stream.write_all(&lines).is_err();
+            session.has_unread_responses || is_open.is_err() || write_responses(stream, &lines, &mut session).is_err();
+        session.resume_input();
         lines.clear();
         if !matches!(is_open, Ok(true)) {
             return is_open.map(drop);

@@ -1,11 +1,12 @@
 //! Bounds the age of an inherited socket.
 //!
 //! The kernel keeps no time of a stream socket's creation or of a write to it. But the process in the
-//! socket's peer credentials started before the connection existed.
+//! socket's peer credentials started before the connection existed. Node.js gives a tighter bound, because it creates
+//! a socket pair only in the call that starts a child process.
 
-use std::fs;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
+use std::{fs, io};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -18,10 +19,26 @@ pub(crate) fn find_socket_age(socket: BorrowedFd<'_>) -> Option<Duration> {
     let peer_id = read_peer_id(socket)?;
     let mut ancestors =
         std::iter::successors(read_process_status("self"), |status| read_process_status(&status.parent_id.to_string()));
-    let start_time = ancestors.find(|status| status.process_id == peer_id)?.start_time;
+    let has_spawn_socket = is_node_process(peer_id) && matches!(has_socket(peer_id, socket), Ok(false));
+    let is_bound =
+        |status: &ProcessStatus| peer_id == if has_spawn_socket { status.parent_id } else { status.process_id };
+    let start_time = ancestors.find(is_bound)?.start_time;
     let age = Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?.checked_sub(start_time)?;
     // A time daemon can slew `CLOCK_BOOTTIME` by up to a tenth.
     Some(age + age / 10)
+}
+
+fn is_node_process(process_id: i32) -> bool {
+    let executable = fs::read_link(format!("/proc/{process_id}/exe"));
+    executable.is_ok_and(|path| path.ends_with("node") || path.ends_with("nodejs"))
+}
+
+/// Whether the process has `socket` itself open. Node.js closes a child's end before it writes. An end that it keeps
+/// was made for an earlier child, as in `spawn(agent, {stdio: [producer.stdout]})`.
+fn has_socket(process_id: i32, socket: BorrowedFd<'_>) -> io::Result<bool> {
+    let target = fs::read_link(format!("/proc/self/fd/{}", socket.as_raw_fd()))?;
+    let mut descriptors = fs::read_dir(format!("/proc/{process_id}/fd"))?.flatten();
+    Ok(descriptors.any(|descriptor| fs::read_link(descriptor.path()).is_ok_and(|other| other == target)))
 }
 
 /// Returns 0 for a peer in another PID namespace, which the `Pid` of `rustix` cannot represent.

@@ -13,11 +13,8 @@ use tokio::sync::{Notify, watch};
 use crate::AgentError;
 use crate::executor::RequestExecutor;
 use crate::messages::{Response, append_line};
-use crate::session::{STOP_TIMEOUT, Session};
+use crate::session::{POLL_INTERVAL, STOP_TIMEOUT, Session};
 use crate::stream::InputStream;
-
-/// The longest that a thread waits for input at once, and so outlasts the session.
-const POLL_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Collects the acknowledged ranges of one chain until they are printed.
 pub struct SavedRanges {
@@ -120,26 +117,46 @@ async fn serve_requests(
         if input.wait_until_readable(Some(Duration::ZERO))? {
             let is_open = session.handle_input(&mut lines).await;
             saved_ranges.drain_into(&mut lines);
-            write_lines(output, &mut lines).await?;
+            write_responses(output, &mut lines, &mut session).await?;
             if !is_open? {
                 break;
             }
         }
         let readiness = poll_task.get_or_insert_with(|| {
             let input = input.clone();
-            tokio::task::spawn_blocking(move || input.wait_until_readable(Some(POLL_TIMEOUT)))
+            // The thread outlasts the session by at most this timeout.
+            tokio::task::spawn_blocking(move || input.wait_until_readable(Some(POLL_INTERVAL)))
         });
         tokio::select! {
             biased;
             () = should_stop.notified() => stop_time = Some(robot.get_monotonic_time()),
             () = saved_ranges.changed.notified() => {
                 saved_ranges.drain_into(&mut lines);
-                write_lines(output, &mut lines).await?;
+                write_responses(output, &mut lines, &mut session).await?;
             }
-            _ = readiness => poll_task = None,
+            _ = readiness => {
+                poll_task = None;
+                // Nothing shows whether the client has read its output.
+                session.handle_read_responses();
+            }
         }
     }
     Ok(())
+}
+
+/// Like [`write_lines`], and pauses `session` while the write is blocked.
+async fn write_responses(
+    output: &mut (impl AsyncWrite + Unpin),
+    lines: &mut Vec<u8>,
+    session: &mut Session,
+) -> io::Result<()> {
+    let mut write = std::pin::pin!(write_lines(output, lines));
+    loop {
+        match tokio::time::timeout(POLL_INTERVAL, &mut write).await {
+            Ok(result) => break result.inspect(|()| session.resume_input()),
+            Err(_) => session.pause_input(),
+        }
+    }
 }
 
 async fn write_lines(output: &mut (impl AsyncWrite + Unpin), lines: &mut Vec<u8>) -> io::Result<()> {

@@ -50,6 +50,9 @@ impl StreamMonitor {
     /// Adds a stream that this process did not open, and whose input can therefore be older than the process.
     pub fn add_inherited_stream(&self, descriptor: OwnedFd) -> io::Result<Arc<InputStream>> {
         let (file, now) = (File::from(descriptor), Duration::from_nanos(SystemClock.get_monotonic_time()));
+        if matches!(rustix::io::ioctl_fionread(&file), Ok(0)) {
+            return self.add_stream(file.into(), now.as_nanos() as u64);
+        }
         let metadata = file.metadata()?;
         let age = match metadata.file_type().is_fifo() && fstatfs(&file)?.f_type == PIPEFS_MAGIC {
             // The kernel keeps the time of an anonymous pipe's creation or last read.
@@ -89,8 +92,13 @@ impl StreamMonitor {
         let file = File::from(descriptor);
         let metadata = file.metadata()?;
         let log = Mutex::new(ArrivalLog::new(empty_time));
-        let stream =
-            Arc::new(InputStream { is_regular_file: metadata.is_file(), file, log, is_finished: false.into() });
+        let stream = Arc::new(InputStream {
+            is_regular_file: metadata.is_file(),
+            file,
+            log,
+            is_finished: false.into(),
+            is_paused: false.into(),
+        });
         stream.take_sample(&mut stream.log.lock());
         let mut streams = self.streams.lock();
         streams.retain(|stream| stream.strong_count() > 0);
@@ -106,17 +114,21 @@ impl StreamMonitor {
             .filter(|it| !it.is_finished.load(Ordering::SeqCst))
             .collect()
     }
+
+    fn iter_unpaused_streams(&self) -> impl Iterator<Item = Arc<InputStream>> {
+        self.list_streams().into_iter().filter(|stream| !stream.is_paused.load(Ordering::SeqCst))
+    }
 }
 
 impl InputQueue for StreamMonitor {
     fn is_empty(&self) -> bool {
-        self.list_streams().iter().all(|stream| stream.log.lock().find_unexecuted().is_none())
+        self.iter_unpaused_streams().all(|stream| stream.log.lock().find_unexecuted().is_none())
     }
 
     fn get_executed_time(&self) -> u64 {
         // A stream is added before the accept time passes it.
         let accept_time = self.accept_time.load(Ordering::SeqCst);
-        self.list_streams().iter().map(|stream| stream.log.lock().get_executed_time()).fold(accept_time, u64::min)
+        self.iter_unpaused_streams().map(|stream| stream.get_executed_time()).fold(accept_time, u64::min)
     }
 }
 
@@ -128,6 +140,8 @@ pub struct InputStream {
     log: Mutex<ArrivalLog>,
     /// The stream's session has ended, and has declared what it did not execute.
     is_finished: AtomicBool,
+    /// The stream is not read, and its source holds the watermark.
+    is_paused: AtomicBool,
 }
 
 impl AsFd for InputStream {
@@ -181,6 +195,16 @@ impl InputStream {
         self.log.lock().get_interrupt_time()
     }
 
+    /// Returns a monotonic time before which every write to the stream is executed.
+    pub(crate) fn get_executed_time(&self) -> u64 {
+        self.log.lock().get_executed_time()
+    }
+
+    /// Returns whether the stream was paused.
+    pub(crate) fn set_paused(&self, is_paused: bool) -> bool {
+        self.is_paused.swap(is_paused, Ordering::SeqCst)
+    }
+
     pub(crate) fn mark_finished(&self) {
         self.is_finished.store(true, Ordering::SeqCst);
     }
@@ -228,17 +252,5 @@ mod tests {
             assert!(loss_start <= start_time);
             assert_eq!(loss_start > 0, has_peer, "loss_start={loss_start}");
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "dated too early")]
-    fn known_issue_line_in_a_new_socket_dates_from_the_start_of_its_creator() {
-        std::thread::sleep(cbb_client::MAX_EVENT_DELAY);
-        let creation_time = SystemClock.get_monotonic_time();
-        let (reader, mut writer) = std::os::unix::net::UnixStream::pair().unwrap();
-        io::Write::write_all(&mut writer, b"\n").unwrap();
-        let stream = StreamMonitor::start().unwrap().add_inherited_stream(reader.into()).unwrap();
-        let error = Duration::from_nanos(creation_time.saturating_sub(stream.find_loss_start().unwrap()));
-        assert!(error < cbb_client::MAX_EVENT_DELAY, "dated too early: error={error:?}");
     }
 }

@@ -82,10 +82,8 @@ impl OfflineRobot {
         let clock_id = platform.clock.read_monotonic_clock_id();
         let source_file = SourceFile::open(directory.clone(), clock_id.clone());
         // No declaration can state a start on another monotonic clock, so the downtime becomes an unclean restart.
-        let has_unknown_downtime = has_remote_source
-            || source_file
-                .get_state()
-                .is_none_or(|state| state.table.has_running_source() && !source_file.has_same_clock());
+        let has_unknown_downtime =
+            has_remote_source || (source_file.get_state().table.has_running_source() && !source_file.has_same_clock());
         state.iter_mut().for_each(|state| state.has_unwritten_boot |= has_unknown_downtime && state.is_shut_down);
         let previous_watermark = state.as_ref().and_then(|state| state.last_watermark);
         let signing_key = match &state {
@@ -121,7 +119,7 @@ impl OfflineRobot {
         clock_file.iter().for_each(|clock_file| chain.inherit_clock(clock_file, previous_watermark));
         let has_watermarks = !has_remote_source;
         if has_watermarks {
-            let state = source_file.get_state().cloned().unwrap_or_default();
+            let state = source_file.get_state().clone();
             chain.start_sources(state, source_file.has_same_clock(), config.required_sources.clone());
         }
         let mut robot = Self {
@@ -171,7 +169,7 @@ impl OfflineRobot {
     /// Durably ends the boot.
     pub fn shutdown(mut self) -> Result<(), ClientError> {
         self.source_file.write_state(self.chain.get_source_state());
-        self.chain.record_shutdown(self.source_file.get_state().is_some());
+        self.chain.record_shutdown(self.source_file.is_stored());
         self.write_closed_segments()
     }
 

@@ -79,7 +79,7 @@ impl Robot {
                 spool_error: None,
                 forced_source_write_count: 0,
                 written_source_revision: 0,
-                are_sources_stored: robot.source_file.get_state().is_some(),
+                are_sources_stored: robot.source_file.is_stored(),
             }),
             uplink: Mutex::new(Uplink {
                 index: robot.index,
@@ -235,6 +235,12 @@ impl Robot {
     /// Seals the chain, and waits until the seal is durable in the spool.
     pub async fn flush(&self) -> Result<(), ClientError> {
         self.shared.flush().await
+    }
+
+    /// Whether a late event or a report has contradicted a signed watermark, and its declaration is not durable yet.
+    /// Until a [`Robot::flush`], a crash can leave that span covered.
+    pub fn has_unsynced_retraction(&self) -> bool {
+        self.shared.recording.lock().chain.has_unsynced_retraction()
     }
 
     /// Waits until the cluster has acknowledged every entry recorded so far.

@@ -55,6 +55,12 @@ impl Source {
         self.shared.update_sources(|sources, now| sources.follow_input(self.id, now));
     }
 
+    /// States whether the source can have events that the recorder has not read. With such a backlog, a silent
+    /// producer stays a source.
+    pub fn set_backlog(&self, has_backlog: bool) {
+        self.shared.update_sources(|sources, _| sources.set_backlog(self.id, has_backlog));
+    }
+
     /// For a source that cannot repeat its schemas after a restart of the recorder: keeps those that a source with
     /// the same `program` has declared in an earlier run.
     pub fn inherit_schemas(&self, program: &str) {

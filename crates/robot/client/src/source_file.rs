@@ -1,16 +1,18 @@
 //! Carries the sources, and the event types that have a schema, to the next run.
 //!
-//! The file is written when that set changes and at a shutdown, and never for a watermark.
+//! The file is written when that set changes and at a shutdown, and never for a watermark. The spool has a copy,
+//! because nothing else would show that a missing file has listed a relay.
 
 use std::collections::BTreeMap;
 
 use cbb_format::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::RobotDirectory;
 use crate::source_table::StoredTable;
+use crate::{ClientError, RobotDirectory};
 
 const FILE_NAME: &str = "sources.json";
+const COPY_FILE_NAME: &str = "spool/sources.copy";
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SourceState {
@@ -36,48 +38,66 @@ struct Contents {
     state: SourceState,
 }
 
+fn read_contents(directory: &RobotDirectory, name: &str) -> Result<Option<Contents>, ClientError> {
+    let contents = directory.read_file(name)?.map(|bytes| serde_json::from_slice(&bytes)).transpose();
+    contents.map_err(|error| directory.create_invalid_file_error(name, error))
+}
+
 /// Every method blocks on the disk.
 pub(crate) struct SourceFile {
     directory: RobotDirectory,
     clock_id: Option<String>,
-    /// `None` if the file is damaged, or if its last write has failed.
-    contents: Option<Contents>,
+    contents: Contents,
+    /// Whether both copies have `contents`.
+    is_stored: bool,
 }
 
 impl SourceFile {
+    /// If no copy is readable, the state has a missing relay with the file's name, which stands for the unknown ones.
     pub fn open(directory: RobotDirectory, clock_id: Option<String>) -> Self {
-        let contents = directory.read_file(FILE_NAME).and_then(|bytes| {
-            let contents = bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose();
-            contents
-                .map(Option::unwrap_or_default)
-                .map_err(|error| directory.create_invalid_file_error(FILE_NAME, error))
+        let copies = [FILE_NAME, COPY_FILE_NAME].map(|name| {
+            read_contents(&directory, name).inspect_err(|error| tracing::error!(%error, "cannot read the sources"))
         });
-        let contents = contents.inspect_err(|error| tracing::error!(%error, "the sources of the last run are unknown"));
-        Self { directory, clock_id, contents: contents.ok() }
+        let is_stored = matches!(&copies, [Ok(original), Ok(copy)] if original == copy);
+        let contents = match copies {
+            [Ok(Some(contents)), _] | [_, Ok(Some(contents))] => contents,
+            [Ok(None), Ok(None)] => Contents::default(),
+            _ => {
+                let table = StoredTable::with_missing_relay(FILE_NAME);
+                Contents { clock_id: None, state: SourceState { table, ..SourceState::default() } }
+            }
+        };
+        Self { directory, clock_id, contents, is_stored }
     }
 
-    /// Returns the stored state, or `None` if it is unknown.
-    pub fn get_state(&self) -> Option<&SourceState> {
-        self.contents.as_ref().map(|contents| &contents.state)
+    /// Returns the state that was last read or written.
+    pub fn get_state(&self) -> &SourceState {
+        &self.contents.state
+    }
+
+    /// Whether both copies have that state.
+    pub fn is_stored(&self) -> bool {
+        self.is_stored
     }
 
     /// Whether the stored watermarks are known to be on this run's monotonic clock.
     pub fn has_same_clock(&self) -> bool {
-        self.clock_id.is_some() && self.contents.as_ref().is_some_and(|contents| contents.clock_id == self.clock_id)
+        self.clock_id.is_some() && self.contents.clock_id == self.clock_id
     }
 
-    /// Durably replaces the state. After a failure, [`SourceFile::get_state`] returns `None`.
+    /// Durably replaces the state. [`SourceFile::is_stored`] then returns whether that has succeeded.
     pub fn write_state(&mut self, state: SourceState) {
         let clock_id = self.clock_id.clone().filter(|_| state.table != StoredTable::default());
         let contents = Contents { clock_id, state };
-        if self.contents.as_ref() == Some(&contents) {
+        if self.is_stored && self.contents == contents {
             return;
         }
-        let result =
-            self.directory.write_file(FILE_NAME, &serde_json::to_vec(&contents).expect("all keys are strings"));
-        if let (Err(error), Some(_)) = (&result, &self.contents) {
+        let bytes = serde_json::to_vec(&contents).expect("all keys are strings");
+        // The copy is written first, so that it is never the older one.
+        let result = [COPY_FILE_NAME, FILE_NAME].iter().try_for_each(|name| self.directory.write_file(name, &bytes));
+        if let (Err(error), true) = (&result, self.is_stored) {
             tracing::error!(%error, "cannot store the sources; until that succeeds, a stop is an unclean restart");
         }
-        self.contents = result.ok().map(|()| contents);
+        (self.contents, self.is_stored) = (contents, result.is_ok());
     }
 }

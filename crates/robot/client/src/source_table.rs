@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use cbb_format::{SourceDescription, SourceGuarantee, SourceList};
 use serde::{Deserialize, Serialize};
 
-use crate::{CLOCK_START_TIME, SourceError};
+use crate::{CLOCK_START_TIME, MAX_EVENT_DELAY, SourceError};
 
 /// How long a run waits for the sessions of the previous run, and for a silent producer. A client's lease is shorter.
 pub const RESUME_TIMEOUT_NS: u64 = 5_000_000_000;
@@ -104,6 +104,10 @@ struct Source {
     watermark: u64,
     /// The source has itself stated that it has no further event before this time.
     promised_time: u64,
+    /// The watermarks up to this time were signed without the source, so an earlier event contradicts them.
+    join_time: u64,
+    /// The source can have events that the recorder has not read.
+    has_backlog: bool,
 }
 
 impl Source {
@@ -120,6 +124,19 @@ impl Source {
         let Registration { role, session, .. } = &self.registration;
         self.is_active()
             && (*role != SourceRole::Producer || session.is_some() || matches!(self.state, State::Awaited { .. }))
+    }
+
+    fn get_guaranteed_time(&self) -> u64 {
+        self.promised_time.max(self.join_time)
+    }
+
+    /// Whether the source can return from [`State::Dormant`] without an event before the signed watermark.
+    fn can_become_dormant(&self) -> bool {
+        let Registration { description, role, session } = &self.registration;
+        *role == SourceRole::Producer
+            && session.is_some()
+            && !self.has_backlog
+            && u128::from(description.max_age_ms) <= MAX_EVENT_DELAY.as_millis()
     }
 
     fn raise_watermark(&mut self, time: u64) {
@@ -144,6 +161,8 @@ pub(crate) struct StoredSource {
     #[serde(flatten)]
     registration: Registration,
     watermark: u64,
+    #[serde(default)]
+    guaranteed_time: u64,
     /// The source was running, so its events can have continued after the recorder's end.
     is_running: bool,
 }
@@ -157,6 +176,15 @@ pub(crate) struct StoredTable {
 }
 
 impl StoredTable {
+    /// Returns a table whose only source is a missing relay named `name`.
+    pub fn with_missing_relay(name: &str) -> Self {
+        let description =
+            SourceDescription { name: name.into(), kind: "unknown".into(), ..SourceDescription::default() };
+        let registration = Registration { description, role: SourceRole::Relay, session: None };
+        let source = StoredSource { registration, watermark: 0, guaranteed_time: 0, is_running: true };
+        Self { sources: vec![source], ..Self::default() }
+    }
+
     pub fn has_running_source(&self) -> bool {
         self.sources.iter().any(|source| source.is_running)
     }
@@ -180,6 +208,8 @@ pub(crate) struct SourceTable {
     required_names: Vec<String>,
     closed_inputs: BTreeMap<String, u64>,
     losses: Vec<SourceLoss>,
+    /// The chain's last watermark on this monotonic clock, or 0.
+    signed_watermark: u64,
     is_list_changed: bool,
     /// Counts the changes that the next run must know.
     revision: u64,
@@ -200,7 +230,7 @@ impl SourceTable {
         if restart == Restart::Reboot {
             table.closed_inputs.values_mut().for_each(|time| *time = input_start_time.max(CLOCK_START_TIME));
         }
-        for StoredSource { registration, watermark, is_running } in stored.sources {
+        for StoredSource { registration, watermark, guaranteed_time, is_running } in stored.sources {
             let watermark = match restart {
                 Restart::Clean => watermark.min(now),
                 Restart::Unclean => now,
@@ -208,7 +238,9 @@ impl SourceTable {
                 Restart::Reboot => input_start_time,
             };
             let can_resume = is_running && registration.session.is_some() && restart != Restart::Reboot;
-            let id = table.insert_source(registration, State::Awaited { deadline: now + RESUME_TIMEOUT_NS }, watermark);
+            let join_time = if restart == Restart::Reboot { 0 } else { guaranteed_time.min(now) };
+            let state = State::Awaited { deadline: now + RESUME_TIMEOUT_NS };
+            let id = table.insert_source(registration, state, watermark, join_time);
             if !can_resume {
                 table.fail_source(id, now);
             }
@@ -217,16 +249,17 @@ impl SourceTable {
             if !table.sources.values().any(|source| source.is_active() && source.get_name() == name) {
                 let description = SourceDescription { name, kind: "required".into(), ..SourceDescription::default() };
                 let registration = Registration { description, role: SourceRole::Producer, session: None };
-                let id = table.insert_source(registration, State::Absent, input_start_time);
+                let id = table.insert_source(registration, State::Absent, input_start_time, 0);
                 table.declare_loss(id, Some(now), now);
             }
         }
         table
     }
 
-    fn insert_source(&mut self, registration: Registration, state: State, watermark: u64) -> SourceId {
+    fn insert_source(&mut self, registration: Registration, state: State, watermark: u64, join_time: u64) -> SourceId {
         self.last_id += 1;
-        self.sources.insert(SourceId(self.last_id), Source { registration, state, watermark, promised_time: 0 });
+        let source = Source { registration, state, watermark, promised_time: 0, join_time, has_backlog: false };
+        self.sources.insert(SourceId(self.last_id), source);
         self.is_list_changed = true;
         SourceId(self.last_id)
     }
@@ -262,6 +295,9 @@ impl SourceTable {
         if registration.role != SourceRole::Producer && predecessors.is_empty() && relay_count >= MAX_RELAY_COUNT {
             return Err(SourceError::TooManyRelays { limit: MAX_RELAY_COUNT });
         }
+        // The span since a predecessor's watermark is declared, so an event in that span contradicts nothing.
+        let predecessor_times = predecessors.iter().map(|id| self.sources[id].get_guaranteed_time());
+        let join_time = predecessor_times.fold(self.signed_watermark, u64::min);
         for &id in &predecessors {
             self.declare_loss(id, Some(now), now);
             self.set_state(id, State::Ended { time: now });
@@ -279,7 +315,7 @@ impl SourceTable {
         let is_full = self.sources.len() > 2 * MAX_RELAY_COUNT;
         self.sources.retain(|_, it| !matches!(it.state, State::Ended { .. }) || !(is_full || it.get_name() == name));
         let watermark = start_time.saturating_sub(registration.description.max_age_ms * NANOSECONDS_PER_MILLISECOND);
-        let id = self.insert_source(registration, state, watermark);
+        let id = self.insert_source(registration, state, watermark, join_time);
         self.revision += u64::from(self.sources[&id].is_stored());
         Ok((id, !predecessors.is_empty() || close_time.is_some()))
     }
@@ -289,6 +325,9 @@ impl SourceTable {
         let get_stored_state = |source: &Source| source.is_stored().then_some(source.state == State::Absent);
         let previous = get_stored_state(source);
         self.is_list_changed |= [source.state, state].contains(&State::Dormant);
+        if source.state == State::Dormant {
+            source.join_time = self.signed_watermark;
+        }
         source.state = state;
         self.revision += u64::from(get_stored_state(source) != previous);
     }
@@ -340,6 +379,10 @@ impl SourceTable {
         if self.sources.get(&id).is_some_and(|source| source.state == State::Dormant) {
             self.set_state(id, State::Advancing { advance_time: now, is_overdue: false });
         }
+    }
+
+    pub fn set_backlog(&mut self, id: SourceId, has_backlog: bool) {
+        self.sources.entry(id).and_modify(|source| source.has_backlog = has_backlog);
     }
 
     pub fn set_timeout(&mut self, id: SourceId, timeout_ms: u64) {
@@ -439,8 +482,7 @@ impl SourceTable {
             let is_required = self.is_required(self.sources[&id].get_name());
             let source = self.sources.get_mut(&id).expect("the id was just listed");
             let SourceDescription { max_age_ms, timeout_ms, .. } = source.registration.description;
-            let Registration { role, session, .. } = &source.registration;
-            let has_lease = *role == SourceRole::Producer && session.is_some() && !is_required;
+            let has_lease = source.can_become_dormant() && !is_required;
             match source.state {
                 State::Following => {
                     source.raise_watermark(input_time.saturating_sub(max_age_ms * NANOSECONDS_PER_MILLISECOND));
@@ -474,8 +516,13 @@ impl SourceTable {
         self.sources.values().all(|source| !matches!(source.state, State::Advancing { .. }) || source.watermark >= time)
     }
 
-    /// Forgets the sources that ended before the signed `watermark`.
-    pub fn remove_ended_sources(&mut self, watermark: u64) {
+    pub fn get_signed_watermark(&self) -> u64 {
+        self.signed_watermark
+    }
+
+    /// Notes that the chain has signed `watermark`, and forgets the sources that ended before it.
+    pub fn set_signed_watermark(&mut self, watermark: u64) {
+        self.signed_watermark = watermark;
         let source_count = self.sources.len();
         self.sources.retain(|_, source| !matches!(source.state, State::Ended { time } if time <= watermark));
         self.is_list_changed |= self.sources.len() != source_count;
@@ -491,9 +538,14 @@ impl SourceTable {
 
     /// Returns the time before which the source has guaranteed to have no further event.
     pub fn get_guaranteed_time(&self, id: SourceId) -> Option<u64> {
-        let source = self.sources.get(&id)?;
-        let is_guaranteed = source.registration.description.guarantee == SourceGuarantee::Complete;
-        Some(if is_guaranteed { source.promised_time } else { 0 })
+        self.sources.get(&id).map(Source::get_guaranteed_time)
+    }
+
+    /// Whether the source's watermark also speaks for the events that have not reached the source.
+    pub fn is_complete(&self, id: SourceId) -> bool {
+        self.sources
+            .get(&id)
+            .is_none_or(|source| source.registration.description.guarantee == SourceGuarantee::Complete)
     }
 
     /// Returns the list of sources, if it can have changed since the last call.
@@ -523,6 +575,7 @@ impl SourceTable {
         let convert_source = |source: &Source| StoredSource {
             registration: source.registration.clone(),
             watermark: source.watermark,
+            guaranteed_time: source.get_guaranteed_time(),
             is_running: source.state != State::Absent,
         };
         let sources = self.sources.values().filter(|source| source.is_stored()).map(convert_source).collect();

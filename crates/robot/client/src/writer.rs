@@ -140,7 +140,7 @@ impl Writer {
         unwritten: Vec<EncodedSegment>,
     ) -> Self {
         let schedule = Schedule { is_idle: false, seal_at: Instant::now(), tail_at: None, tail_sequence: 0 };
-        let source_retry_at = source_file.get_state().is_none().then(Instant::now);
+        let source_retry_at = (!source_file.is_stored()).then(Instant::now);
         Self {
             spool,
             writer,
@@ -247,7 +247,7 @@ impl Writer {
             }
             Work::Sources { state, revision } => {
                 self.source_file.write_state(state);
-                let is_stored = self.source_file.get_state().is_some();
+                let is_stored = self.source_file.is_stored();
                 self.source_retry_at = (!is_stored).then(|| now + SOURCE_RETRY_DELAY);
                 let mut recording = shared.recording.lock();
                 (recording.written_source_revision, recording.are_sources_stored) = (revision, is_stored);

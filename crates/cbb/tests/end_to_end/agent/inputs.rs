@@ -154,6 +154,31 @@ async fn names_the_span_of_a_line_in_a_new_socket_pair_that_is_older_than_the_ag
 }
 
 #[tokio::test]
+async fn dates_a_line_from_node_js_after_the_start_of_the_child_that_its_socket_was_made_for() {
+    // Each script prints the time of the write, which is 2 s after the start of Node.js or before that of the agent.
+    let own_socket = "setTimeout(() => { console.log(new Date().toISOString()); \
+        execFileSync(cbb, options, {input: line}); }, 2000)";
+    let producer_socket = "const producer = spawn('sh', ['-c', 'echo \"$0\"', line]); \
+        console.log(new Date().toISOString()); \
+        execFileSync('sleep', ['2']); spawn(cbb, options, {stdio: [producer.stdout, 'ignore', 'inherit']})";
+    for (script, is_late) in [(own_socket, false), (producer_socket, true)] {
+        let cluster = start_cluster_with_cart().await;
+        let script = format!(
+            "const {{execFileSync, spawn}} = require('child_process'); const [, cbb, ...options] = process.argv; \
+             const line = JSON.stringify({{type: 'stop'}}) + '\\n'; {script}"
+        );
+        let mut command = tokio::process::Command::new("node");
+        command.args(["-e", &script, crate::harness::EXECUTABLE, "agent", "--stdio", "--robot-dir"]);
+        let output = command.arg(cluster.get_path("cart")).kill_on_drop(true).output().await.expect("needs Node.js");
+        assert!(output.status.success(), "{output:?}");
+        let time: Timestamp = String::from_utf8(output.stdout).unwrap().trim().parse().unwrap();
+        let time = if is_late { time + 2 * MAX_EVENT_DELAY } else { time - 2 * MAX_EVENT_DELAY };
+        let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time}")).await;
+        assert_eq!((list_events(&answer).len(), answer["covered"] != json!(["cart"])), (is_late.into(), is_late));
+    }
+}
+
+#[tokio::test]
 async fn dates_a_line_of_a_named_pipe_from_the_previous_run_whoever_holds_the_pipe() {
     let cluster = start_cluster_with_cart().await;
     run_agent(&cluster, "cart", "", "").await.assert_success();
@@ -244,27 +269,6 @@ async fn wait_for_covered_time(cluster: &TestCluster, agent: &mut RunningAgent) 
     .await
 }
 
-/// Sends `request`, and kills the agent once the request's entries are durable. No flush asks for that.
-async fn kill_after_retraction(mut agent: RunningAgent, request: &Value) {
-    let get_status =
-        async |agent: &mut RunningAgent| agent.send_request(json!({"command": "get_status"})).await["status"].take();
-    let earlier_status = get_status(&mut agent).await;
-    assert!(agent.send_request(request).await["error"].is_null());
-    let agent = tokio::sync::Mutex::new(agent);
-    tokio::time::timeout(
-        Duration::from_secs(30),
-        wait_until("the retraction is durable", async || {
-            let status = get_status(&mut *agent.lock().await).await;
-            let is_durable =
-                status["durable_entry_count"].as_u64() > earlier_status["last_sequence"].as_u64().map(|it| it + 2);
-            (is_durable && status["overflow_entry_count"] != earlier_status["overflow_entry_count"]).then_some(())
-        }),
-    )
-    .await
-    .expect("the retraction waits for the seal interval of 60 s");
-    agent.into_inner().kill().await;
-}
-
 #[tokio::test]
 async fn salvage_names_the_span_of_a_late_request_that_was_answered() {
     let cluster = start_cluster_with_rarely_written_cart().await;
@@ -274,7 +278,8 @@ async fn salvage_names_the_span_of_a_late_request_that_was_answered() {
         let time = wait_for_covered_time(&cluster, &mut agent).await;
         agent.send_request(json!({"command": "pause_upload"})).await;
         request["age_ms"] = json!(Timestamp::now().duration_since(time).as_millis());
-        kill_after_retraction(agent, &request).await;
+        assert!(agent.send_request(&request).await["error"].is_null());
+        agent.kill().await;
         cluster.run("robot salvage cart").await.assert_success();
         assert_eq!(list_reasons_at(&cluster, time, "").await, BTreeSet::from(["overflow".into()]), "request={request}");
     }
@@ -293,11 +298,9 @@ async fn names_the_span_of_a_late_request_that_was_answered_before_a_crash() {
         let time = wait_for_covered_time(&cluster, &mut agent).await;
         if is_late {
             request["age_ms"] = json!(Timestamp::now().duration_since(time).as_millis());
-            kill_after_retraction(agent, &request).await;
-        } else {
-            assert!(agent.send_request(&request).await["error"].is_null());
-            agent.kill().await;
         }
+        assert!(agent.send_request(&request).await["error"].is_null());
+        agent.kill().await;
         run_agent(&cluster, "cart", "", "").await.assert_success();
         // A further run does not declare that loss again.
         let later_time = Timestamp::now();
@@ -465,10 +468,18 @@ async fn names_the_span_of_an_input_across_a_crash_and_a_second_restart() {
     let cluster = start_cluster_with_cart().await;
     let mut agent = start_stdio_agent_with_input(&cluster).await;
     agent.kill().await.unwrap();
+    let (crash_time, mut missing_times) = (Timestamp::now(), Vec::new());
     for _ in 0..2 {
         let agent = start_socket_agent(&cluster).await;
+        missing_times.push(Timestamp::now());
         assert_input_is_missing(&cluster, "/odom").await;
         stop_socket_agent(agent).await;
+        missing_times.push(Timestamp::now());
+    }
+    run_agent_with_input(&cluster).await;
+    assert!(list_reasons_at(&cluster, crash_time, "").await.contains("unclean_restart"));
+    for time in missing_times {
+        assert!(list_reasons_at(&cluster, time, "").await.contains("overflow"), "{time}");
     }
 }
 
@@ -565,6 +576,92 @@ async fn boot_is_covered_once_each_input_that_was_not_closed_is_open() {
     let _second_relay = connect_relay(&cluster, &["/camera"]);
     get_covered_time(&cluster).await;
     stop_socket_agent(agent).await;
+}
+
+#[tokio::test]
+async fn relay_that_restarts_with_other_inputs_is_expected_with_those_after_a_reboot() {
+    for is_overlapping in [false, true] {
+        let cluster = start_cluster_with_cart().await;
+        let agent = start_socket_agent(&cluster).await;
+        let old_relay = connect_relay(&cluster, &["/odom", "/scan"]);
+        let new_relay = is_overlapping.then(|| connect_relay(&cluster, &["/map", "/scan"]));
+        old_relay.execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
+        let new_relay = new_relay.unwrap_or_else(|| connect_relay(&cluster, &["/map", "/scan"]));
+        stop_socket_agent(agent).await;
+        drop(new_relay);
+        change_clock_of_inputs(&cluster);
+
+        let agent = start_socket_agent(&cluster).await;
+        let relay = connect_relay(&cluster, &["/map"]);
+        assert_input_is_missing(&cluster, "/scan").await;
+        relay.open_input("/scan".into(), TIMEOUT).unwrap();
+        get_covered_time(&cluster).await;
+        stop_socket_agent(agent).await;
+    }
+}
+
+/// Queries the instant `time` until a watermark has passed it, and returns the answer.
+async fn wait_for_settled_answer(cluster: &TestCluster, time: Timestamp) -> Value {
+    wait_until("a watermark has passed the time", async || {
+        let answer = run_query(cluster, &format!("--site plant --from {time} --to {time}")).await;
+        (!list_field(&answer["incomplete"], "reason").contains(&"not_sealed")).then_some(answer)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn queued_event_leaves_its_stream_covered_only_once_the_response_is_read() {
+    let cluster = start_cluster_with_cart().await;
+    let agent = start_socket_agent(&cluster).await;
+    for is_read in [true, false] {
+        let mut stream = BufReader::new(UnixStream::connect(cluster.get_path("agent.sock")).unwrap());
+        stream.get_mut().write_all(b"{\"type\": \"stop\", \"queued\": true}\n").unwrap();
+        if is_read {
+            stream.read_line(&mut String::new()).unwrap();
+        }
+        let time = Timestamp::now();
+        assert_eq!(wait_for_settled_answer(&cluster, time).await["covered"] == json!(["cart"]), is_read);
+        drop(stream);
+        get_covered_time(&cluster).await;
+        let answer = wait_for_settled_answer(&cluster, time).await;
+        assert_eq!((answer["covered"] == json!(["cart"]), &answer["findings"]), (is_read, &json!([])));
+    }
+    stop_socket_agent(agent).await;
+}
+
+#[tokio::test]
+async fn names_a_client_that_reads_no_response_and_records_its_events_once_it_does() {
+    const EVENT_COUNT: usize = 5000;
+    for route in ["stream", "registered", "stdio"] {
+        let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+        let (agent, stream) = if route == "stdio" {
+            let (stream, agent_end) = UnixStream::pair().unwrap();
+            let [input, output] = [(); 2].map(|()| std::os::fd::OwnedFd::from(agent_end.try_clone().unwrap()));
+            let mut command = cluster.build_command("agent --stdio --robot-dir cart".split(' '));
+            (command.stdin(input).stdout(output).spawn().unwrap(), stream)
+        } else {
+            (start_socket_agent(&cluster).await, UnixStream::connect(cluster.get_path("agent.sock")).unwrap())
+        };
+        let first_request = match route {
+            "registered" => json!({"command": "register_source", "name": "logger", "session": "a"}),
+            _ => json!({"type": "start", "source": "logger"}),
+        };
+        writeln!(&stream, "{first_request}").unwrap();
+        (&stream).write_all("{\"type\":\"stop\"}\n".repeat(EVENT_COUNT).as_bytes()).unwrap();
+        let time = Timestamp::now();
+        assert_eq!(wait_for_settled_answer(&cluster, time).await["incomplete"][0]["sources"], json!(["logger"]));
+
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+        let responses = BufReader::new(&stream).lines().map(Result::unwrap);
+        assert_eq!(responses.filter(|line| !line.contains("saved\":[")).count(), 1 + EVENT_COUNT, "route={route}");
+        if route == "stdio" {
+            assert!(agent.wait_with_output().await.unwrap().status.success());
+        } else {
+            stop_socket_agent(agent).await;
+        }
+        let answer = run_query(&cluster, &format!("{} --type stop", select_since(start))).await;
+        assert_eq!((list_events(&answer).len(), &answer["findings"]), (EVENT_COUNT, &json!([])), "route={route}");
+    }
 }
 
 fn connect_relay(cluster: &TestCluster, names: &[&str]) -> Recorder {

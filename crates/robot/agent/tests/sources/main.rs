@@ -1,5 +1,6 @@
 //! Sources under stops, crashes, freezes and reboots, with the agent's and the library's own code on a virtual clock.
 
+mod finality;
 mod machine;
 
 use std::path::Path;
@@ -243,21 +244,47 @@ async fn power_cut_that_loses_a_declaration_leaves_its_span_uncovered() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn stop_is_unclean_if_the_sources_are_unknown_to_the_next_run() {
+async fn missing_relay_is_noticed_after_a_copy_of_the_sources_is_deleted_or_damaged() {
+    let [original, copy] = ["sources.json", "spool/sources.copy"].map(|name| Path::new(DIRECTORY).join(name));
+    for is_deleted in [true, false] {
+        let mut machine = Machine::start();
+        let mut relay = machine.connect_client("can", SourceRole::Relay);
+        advance_relay(&mut machine, &mut relay, None).await;
+        // Each run repairs the other copy.
+        for path in [&original, &copy, &original] {
+            machine.stop_agent().await;
+            let time = machine.get_time();
+            if is_deleted { machine.disk.remove_file(path) } else { machine.disk.replace_file(path, b"{") }.unwrap();
+            machine.start_agent();
+            machine.run_for(6 * SECOND, &mut []).await;
+            assert_eq!(machine.get_coverage(time), Coverage::Lost("can".into()));
+            assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Lost("can".into()));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn robot_without_a_readable_copy_of_its_sources_is_incomplete_until_an_operator_confirms_them() {
     let (mut machine, client) = start_with_producer().await;
     machine.stop_agent().await;
     let time = machine.get_time();
     drop(client);
-    machine.disk.replace_file(&Path::new(DIRECTORY).join("sources.json"), b"{\"sour").unwrap();
+    for name in ["sources.json", "spool/sources.copy"] {
+        machine.disk.replace_file(&Path::new(DIRECTORY).join(name), b"{\"sour").unwrap();
+    }
     tokio::time::sleep(SECOND).await;
     for _ in 0..2 {
         machine.start_agent();
         machine.run_for(SECOND, &mut []).await;
-        assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Covered);
+        assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Lost("sources.json".into()));
         machine.stop_agent().await;
     }
     assert_eq!(machine.get_coverage(time), Coverage::UncleanRestart);
     assert_eq!(count_entries(&machine, "cbb.recovery"), 1);
+    machine.start_agent();
+    machine.get_robot().remove_source("sources.json").unwrap();
+    machine.run_for(SECOND, &mut []).await;
+    assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Covered);
 }
 
 #[tokio::test(start_paused = true)]

@@ -96,7 +96,7 @@ impl ChainWriter {
             });
             self.schemas.set_current(source_id, event.event_type, schema);
         }
-        self.declare_late_event(event, source_id, earliest, entry_time);
+        self.declare_late_event(event, source_id, earliest, update.latest, entry_time);
         self.event_delay = EntryDelay::from_nanoseconds(entry_time.cast_signed().abs_diff(earliest));
         let token = self.append_located_event(event, update);
         if let Some((event_type, schema)) = declared_schema {
@@ -125,12 +125,22 @@ impl ChainWriter {
     }
 
     /// Declares the span of an event that precedes its entry by more than `delay` can state, or the signed watermark.
-    fn declare_late_event(&mut self, event: &Event<'_>, source_id: SourceId, earliest: i64, entry_time: u64) {
+    fn declare_late_event(
+        &mut self,
+        event: &Event<'_>,
+        source_id: SourceId,
+        earliest: i64,
+        latest: u64,
+        entry_time: u64,
+    ) {
         let is_late = is_late(earliest, entry_time);
-        if !is_late && earliest >= self.signed_watermark.cast_signed() {
+        if !is_late && earliest >= self.sources.get_signed_watermark().cast_signed() {
             return;
         }
         let mut loss = self.create_loss(Some(source_id), 0, earliest, entry_time);
+        // Under any guarantee, a relay's watermark speaks for the messages that have reached the relay.
+        loss.contradicted_watermark =
+            loss.contradicted_watermark.or_else(|| self.find_contradicted_watermark(source_id, latest.cast_signed()));
         if loss.source.is_empty() {
             let name = event.source.filter(|name| !name.is_empty()).unwrap_or("embedded");
             loss.source = name[..name.floor_char_boundary(cbb_format::SourceDescription::MAX_NAME_BYTES)].into();
@@ -211,18 +221,24 @@ impl ChainWriter {
         start_time: i64,
         end_time: u64,
     ) -> Loss {
-        let guaranteed_time = source_id.map_or(0, |id| self.sources.get_guaranteed_time(id).unwrap_or(u64::MAX));
-        let contradicted_time = guaranteed_time.min(self.signed_watermark);
-        let is_contradiction = contradicted_time > 0
-            && start_time < contradicted_time.cast_signed()
-            && !self.losses.is_declared(start_time, contradicted_time);
+        let complete_source_id = source_id.filter(|id| self.sources.is_complete(*id));
         Loss {
             source: source_id.and_then(|id| self.sources.get_name(id)).unwrap_or_default().into(),
-            contradicted_watermark: is_contradiction.then_some(self.signed_watermark),
+            contradicted_watermark: complete_source_id.and_then(|id| self.find_contradicted_watermark(id, start_time)),
             event_count,
             start_time,
             end_time,
         }
+    }
+
+    /// Returns the signed watermark, if an event of `source_id` at `time` contradicts both that watermark and the source.
+    fn find_contradicted_watermark(&self, source_id: SourceId, time: i64) -> Option<u64> {
+        let watermark = self.sources.get_signed_watermark();
+        let contradicted_time = self.sources.get_guaranteed_time(source_id).unwrap_or(u64::MAX).min(watermark);
+        let is_contradiction = contradicted_time > 0
+            && time < contradicted_time.cast_signed()
+            && !self.losses.is_declared(time, contradicted_time);
+        is_contradiction.then_some(watermark)
     }
 
     /// Appends the pending `cbb.recovery`. The zone is then unconfirmed, unless the next entry names it as `named_zone`.

@@ -98,6 +98,8 @@ pub(crate) struct ChainWriter {
     has_urgent_event: bool,
     /// Whether a declaration has contradicted a signed watermark since then.
     has_retraction: bool,
+    /// The number of entries up to the end of the last such declaration.
+    retraction_entry_count: u64,
     spool_limit_bytes: u64,
 
     losses: LossLog,
@@ -107,8 +109,6 @@ pub(crate) struct ChainWriter {
     sources: SourceTable,
     /// The payload of the last `cbb.sources`. `None` in a boot without watermarks.
     source_list: Option<SourceList>,
-    /// The chain's last watermark on this monotonic clock, or 0.
-    signed_watermark: u64,
     /// The lowest watermark that this boot signs.
     first_watermark_time: u64,
     /// When the sources were last polled for a watermark.
@@ -126,7 +126,7 @@ pub(crate) struct ChainWriter {
     open_time: u64,
     /// The monotonic time of the previous boot's last entry.
     previous_boot_end_time: u64,
-    /// The watermark in the previous boot's last segment.
+    /// The previous boot's last watermark.
     previous_watermark: Option<u64>,
     /// The monotonic time of the entries that are being appended, if it is not the present.
     entry_time: Option<u64>,
@@ -161,13 +161,13 @@ impl ChainWriter {
             has_urgent_event: false,
             spool_limit_bytes,
             has_retraction: false,
+            retraction_entry_count: 0,
             losses: LossLog::default(),
             location: Location::default(),
             anchors: AnchorQueue::default(),
             schemas: SchemaTable::default(),
             sources: SourceTable::default(),
             source_list: None,
-            signed_watermark: 0,
             first_watermark_time: 0,
             poll_time: 0,
             follows_idle_entry: false,
@@ -290,7 +290,8 @@ impl ChainWriter {
         // A pipe can outlive a boot, but not the monotonic clock.
         (self.input_start_time, self.previous_watermark) = match clock.first_boot < self.boot {
             true => (self.previous_boot_end_time, previous_watermark),
-            false => (CLOCK_START_TIME, None),
+            // A watermark on an earlier clock precedes this clock's start.
+            false => (CLOCK_START_TIME, previous_watermark.map(|_| CLOCK_START_TIME)),
         };
     }
 

@@ -33,7 +33,7 @@ impl ChainWriter {
         let start_time = self.head.monotonic_time;
         self.sources = SourceTable::restore(state.table, restart, required_names, self.input_start_time, start_time);
         self.schemas = SchemaTable::restore(state.schema_types, self.follows_shutdown);
-        self.signed_watermark = self.previous_watermark.unwrap_or(0);
+        self.sources.set_signed_watermark(self.previous_watermark.unwrap_or(0));
         (self.first_watermark_time, self.poll_time) = (start_time, start_time);
         let list = self.sources.take_changed_list().unwrap_or_default();
         self.append_source_list(list);
@@ -69,8 +69,11 @@ impl ChainWriter {
                 self.schemas.add_loss();
             }
             // A watermark can be older than the signed one, if its source registered with a long `max_age_ms`.
-            let start_time =
-                if loss.can_precede_watermark { loss.start_time } else { loss.start_time.max(self.signed_watermark) };
+            let start_time = if loss.can_precede_watermark {
+                loss.start_time
+            } else {
+                loss.start_time.max(self.sources.get_signed_watermark())
+            };
             let mut pending = self.create_loss(None, 0, start_time.min(now).cast_signed(), now);
             pending.source = loss.name.into();
             self.losses.add_loss(pending);
@@ -101,8 +104,8 @@ impl ChainWriter {
             LossOrigin { source: &loss.source, contradicted_watermark: loss.contradicted_watermark }.to_string();
         let first_monotonic_time = loss.start_time.max(0).cast_unsigned();
         let span_start_time = first_monotonic_time.min(self.head.monotonic_time);
-        let watermark = self.signed_watermark;
-        self.has_retraction |= span_start_time < watermark && !self.losses.is_declared(loss.start_time, watermark);
+        let watermark = self.sources.get_signed_watermark();
+        let is_retraction = span_start_time < watermark && !self.losses.is_declared(loss.start_time, watermark);
         if must_state_start || loss.start_time < self.head.monotonic_time.cast_signed() {
             let is_since_clock_start = (1..MAX_CLOCK_START_TIME).contains(&first_monotonic_time);
             let boot_count = if is_since_clock_start { self.anchors.get_clock_boot_count() } else { 0 };
@@ -123,6 +126,9 @@ impl ChainWriter {
         let entry = SystemEvent::Overflow { refused_count, first_monotonic_time, last_monotonic_time };
         self.append_named_system_event(&entry, &origin);
         self.losses.add_declaration(span_start_time..=self.head.monotonic_time);
+        if is_retraction {
+            (self.has_retraction, self.retraction_entry_count) = (true, self.next_sequence);
+        }
     }
 
     /// Returns the time since the sources were last polled for a watermark. It is `None` in a boot without watermarks.
@@ -184,7 +190,7 @@ impl ChainWriter {
 
     /// Returns whether `watermark` states any progress, and so was appended.
     fn append_watermark(&mut self, watermark: u64) -> bool {
-        if watermark <= self.signed_watermark || watermark < self.first_watermark_time {
+        if watermark <= self.sources.get_signed_watermark() || watermark < self.first_watermark_time {
             return false;
         }
         // The entry has the earliest possible time, so that it keeps no later event from being dated back.
@@ -195,14 +201,19 @@ impl ChainWriter {
         self.entry_time = Some(entry_time);
         self.append_deferred_entries();
         self.append_system_event(&SystemEvent::Watermark(entry));
-        (self.entry_time, self.signed_watermark) = (None, watermark);
-        self.sources.remove_ended_sources(watermark);
+        self.entry_time = None;
+        self.sources.set_signed_watermark(watermark);
         true
     }
 
     /// Whether a loss that is not in the chain yet contradicts the signed watermark.
     pub fn has_pending_retraction(&self) -> bool {
-        self.losses.has_undeclared_loss_before(self.signed_watermark)
+        self.losses.has_undeclared_loss_before(self.sources.get_signed_watermark())
+    }
+
+    /// Whether a crash can still lose the declaration of such a loss, which would leave its span covered.
+    pub fn has_unsynced_retraction(&self) -> bool {
+        self.has_pending_retraction() || self.durable_count < self.retraction_entry_count
     }
 
     pub fn set_schema_program(&mut self, source_id: SourceId, program: &str) {

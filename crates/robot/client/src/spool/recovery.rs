@@ -14,6 +14,9 @@ use super::{
 };
 use crate::ClientError;
 
+/// How many segments before the last one are searched for a watermark. An active robot has one in every fifth.
+const MAX_WATERMARK_DISTANCE: usize = 64;
+
 /// Where the newest chain ends.
 pub(crate) struct ChainState {
     pub last_seal: SealBody,
@@ -30,7 +33,7 @@ pub(crate) struct ChainState {
     pub is_zone_unconfirmed: bool,
     /// Whether the last entry is a `cbb.shutdown`.
     pub is_shut_down: bool,
-    /// The monotonic time of the last watermark, if the last sealed segment has one.
+    /// The monotonic time of the last boot's last sealed watermark.
     pub last_watermark: Option<u64>,
 }
 
@@ -197,6 +200,17 @@ impl SpoolContents {
         let newest_segment = tail.as_ref().map_or(&decoded, |(_, tail)| tail);
         let last_entry = newest_segment.iter_entries().last().expect("a segment has an entry");
         let last_boot = u64::from(last_entry.header.boot);
+        let earlier_frames = frames().rev().filter(|(_, earlier)| {
+            let descriptor = &earlier.descriptor;
+            (descriptor.chain, descriptor.boot) == (chain, last_entry.header.boot)
+                && descriptor.range.sequences.last < range.sequences.first
+        });
+        let last_watermark = find_last_watermark(&decoded, last_entry.header.boot).or_else(|| {
+            earlier_frames.take(MAX_WATERMARK_DISTANCE).find_map(|(name, frame)| {
+                let (_, decoded) = decode_segment(directory.read_segment(name, frame).ok()??)?;
+                find_last_watermark(&decoded, last_entry.header.boot)
+            })
+        });
         let old_boots = self.unwritten_markers.iter().filter(|boot| **boot != last_boot);
         self.obsolete_files.extend(old_boots.map(|boot| format!("{boot}{UNWRITTEN_MARKER_SUFFIX}")));
         let last_sealed = decoded.iter_entries().rfind(|entry| entry.event_type != system::SHUTDOWN);
@@ -209,7 +223,7 @@ impl SpoolContents {
             has_unwritten_boot: self.unwritten_markers.contains(&last_boot),
             is_zone_observed: last_entry.header.flags.observed && !last_entry.subjects.is_empty(),
             is_shut_down: last_entry.event_type == SystemEvent::Shutdown.get_type(),
-            last_watermark: find_last_watermark(&decoded, last_entry.header.boot),
+            last_watermark,
             last_seal: seal.body.clone(),
             last_header: *decoded.get_header(decoded.get_entry_count() - 1),
             key_id,

@@ -92,7 +92,11 @@ async fn keeps_no_zone_that_a_refused_event_replaced_through_a_power_cut() {
     drop(robot);
     machine.drain().await;
     let entries = cluster.lock_store().verify_chain(machine.chain);
-    assert_ne!(entries.last().unwrap().zone, "aisle");
+    let overflow_index = entries.iter().rposition(|entry| entry.event_type == "cbb.overflow").unwrap();
+    let mut zones = Vec::from_iter(entries[overflow_index - 1..].iter().map(|entry| &*entry.zone));
+    zones.dedup();
+    // The declaration ends the old zone at once, and the next watermark states the zone of the refused event.
+    assert_eq!(zones, ["aisle", "", "dock"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,164 @@
+//! A covered instant stays covered, unless a declaration names the watermark that its source has contradicted.
+
+use super::*;
+
+/// Returns the source of each declaration that states a contradicted watermark.
+fn list_violating_sources(machine: &Machine) -> Vec<String> {
+    let entries = machine.list_sealed_entries();
+    let declarations = entries.iter().filter(|entry| matches!(entry.system_event, Some(SystemEvent::Loss { .. })));
+    let origins = declarations.map(|entry| LossOrigin::parse(&entry.source));
+    origins.filter(|origin| origin.contradicted_watermark.is_some()).map(|origin| origin.source.into()).collect()
+}
+
+/// Whether any declaration in the chain contains `time`.
+fn is_declared(machine: &Machine, time: u64) -> bool {
+    machine.list_sealed_entries().iter().any(|entry| {
+        matches!(entry.system_event, Some(SystemEvent::Overflow { first_monotonic_time, .. })
+            if (first_monotonic_time..=entry.header.monotonic_time).contains(&time))
+    })
+}
+
+async fn execute_request(machine: &Machine, executor: &mut RequestExecutor, request: Value) {
+    let response = execute_writes(machine, executor, &[format!("{request}\n")]).await;
+    assert!(response["error"].is_null(), "{request}: {response}");
+}
+
+/// Returns a running machine, the executor of a new connection, and a covered time that is 3 s old.
+async fn start_with_covered_time() -> (Machine, RequestExecutor, u64) {
+    let mut machine = Machine::start();
+    machine.run_for(3 * SECOND, &mut []).await;
+    let time = machine.get_time();
+    machine.run_for(3 * SECOND, &mut []).await;
+    assert_eq!(machine.get_coverage(time), Coverage::Covered);
+    let executor = RequestExecutor::new(machine.get_robot().clone());
+    (machine, executor, time)
+}
+
+#[tokio::test(start_paused = true)]
+async fn event_or_report_from_a_covered_time_before_its_source_is_a_violation() {
+    let event = json!({"type": "brake", "age_ms": 3500});
+    let report = json!({"command": "report_dropped_events", "event_count": 1, "age_ms": 3500});
+    let registration = json!({"command": "register_source", "name": "stdin", "max_age_ms": 5000});
+    let input = json!({"command": "open_input", "name": "can"});
+    for requests in [&[&event][..], &[&report], &[&registration, &event], &[&registration, &report], &[&input, &event]]
+    {
+        let (mut machine, mut executor, time) = start_with_covered_time().await;
+        for &request in requests {
+            execute_request(&machine, &mut executor, request.clone()).await;
+        }
+        machine.run_for(SECOND, &mut []).await;
+        assert!(is_declared(&machine, time), "{requests:?}");
+        assert_eq!(list_violating_sources(&machine), ["stdin"], "{requests:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn event_from_a_covered_time_of_an_earlier_run_is_a_violation() {
+    for fault in ["stop", "power cut", "reboot"] {
+        let (mut machine, ..) = start_with_covered_time().await;
+        // The second seal has no watermark.
+        for _ in 0..2 {
+            machine.get_robot().record(&Event { urgent: true, ..create_event("tick") }).unwrap();
+            machine.run_for(SECOND / 100, &mut []).await;
+        }
+        match fault {
+            "stop" => machine.stop_agent().await,
+            _ => machine.cut_power(),
+        }
+        let mut age = 3 * SECOND;
+        if fault == "reboot" {
+            machine.reboot();
+            age += Duration::from_nanos(machine.get_time());
+        }
+        machine.start_agent();
+        let mut executor = RequestExecutor::new(machine.get_robot().clone());
+        execute_request(&machine, &mut executor, json!({"type": "brake", "age_ms": age.as_millis()})).await;
+        assert!(list_violating_sources(&machine).contains(&"stdin".into()), "fault={fault}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_that_keeps_a_long_max_age_retracts_nothing_also_after_a_freeze() {
+    let (mut machine, mut executor, _) = start_with_covered_time().await;
+    let registration = json!({"command": "register_source", "name": "log", "max_age_ms": 5000, "session": "a"});
+    execute_request(&machine, &mut executor, registration).await;
+    for freeze_duration in [Duration::ZERO, 20 * SECOND] {
+        for _ in 0..10 {
+            execute_request(&machine, &mut executor, json!({"command": "advance_watermark", "age_ms": 5000})).await;
+            machine.run_for(SECOND / 2, &mut []).await;
+        }
+        machine.run_for(freeze_duration, &mut []).await;
+        assert_ne!(machine.get_coverage(machine.get_time() - 3_500_000_000), Coverage::Covered);
+        execute_request(&machine, &mut executor, json!({"type": "brake", "age_ms": 3500})).await;
+    }
+    machine.run_for(SECOND, &mut []).await;
+    assert_eq!((count_entries(&machine, "brake"), list_violating_sources(&machine)), (2, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn frozen_producer_stays_a_source_while_it_has_a_backlog() {
+    for is_queued in [true, false] {
+        let (mut machine, mut executor, _) = start_with_covered_time().await;
+        let registration = json!({"command": "register_source", "name": "planner", "session": "a"});
+        execute_request(&machine, &mut executor, registration).await;
+        execute_request(&machine, &mut executor, json!({"type": "pose", "queued": is_queued})).await;
+        machine.run_for(18 * SECOND, &mut []).await;
+        assert_eq!(machine.measure_coverage(&mut []).await == Coverage::Covered, !is_queued);
+        execute_request(&machine, &mut executor, json!({"type": "brake", "age_ms": 20_000})).await;
+        machine.run_for(SECOND, &mut []).await;
+        assert_eq!(list_violating_sources(&machine).is_empty(), is_queued);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_that_returns_contradicts_nothing_with_an_event_of_its_declared_absence() {
+    let (mut machine, mut executor, _) = start_with_covered_time().await;
+    let registration = json!({"command": "register_source", "name": "can", "relay": true});
+    execute_request(&machine, &mut executor, registration.clone()).await;
+    executor.finish(ConnectionEnd::Closed { has_unread_responses: false }, None);
+    machine.run_for(5 * SECOND, &mut []).await;
+    machine.stop_agent().await;
+    machine.start_agent();
+    machine.run_for(2 * SECOND, &mut []).await;
+    let mut executor = RequestExecutor::new(machine.get_robot().clone());
+    execute_request(&machine, &mut executor, registration).await;
+    execute_request(&machine, &mut executor, json!({"type": "frame", "age_ms": 5000})).await;
+    machine.run_for(SECOND, &mut []).await;
+    assert_eq!((count_entries(&machine, "frame"), list_violating_sources(&machine)), (1, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_event_holds_the_watermark_of_a_stream_until_its_response_is_read() {
+    for is_read in [true, false] {
+        let (mut machine, mut executor, _) = start_with_covered_time().await;
+        execute_request(&machine, &mut executor, json!({"type": "brake", "queued": true})).await;
+        let time = machine.get_time();
+        for _ in 0..50 {
+            machine.run_for(SECOND / 10, &mut []).await;
+            if is_read {
+                executor.handle_idle_stream();
+            }
+        }
+        let expected = if is_read { Coverage::Covered } else { Coverage::Lost("stdin".into()) };
+        assert_eq!(machine.get_coverage(time), expected);
+        let end = match is_read {
+            true => ConnectionEnd::Interrupted { executed_time: machine.get_time() },
+            false => ConnectionEnd::Closed { has_unread_responses: true },
+        };
+        executor.finish(end, None);
+        machine.stop_agent().await;
+        assert_eq!((is_declared(&machine, time), list_violating_sources(&machine)), (!is_read, vec![]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_cut_at_the_response_to_a_violation_leaves_its_span_declared() {
+    for mut request in [json!({"type": "brake"}), json!({"command": "report_dropped_events", "event_count": 1})] {
+        let (mut machine, mut executor, time) = start_with_covered_time().await;
+        request["age_ms"] = 3500.into();
+        let arrival = Arrival { earliest: machine.get_time(), latest: machine.get_time() };
+        executor.execute_chunk(format!("{request}\n").as_bytes(), arrival, &mut Vec::new()).await;
+        machine.cut_power();
+        assert!(is_declared(&machine, time), "{request}");
+    }
+}
