@@ -183,6 +183,7 @@ pub unsafe extern "C" fn cbb_record(
             urgent: event.urgent,
             retained: event.retained,
             observed: event.observed,
+            redelivered: false,
             age: Duration::ZERO,
         };
         let recorded = recorder.record_with_omissions(&event, omissions)?;

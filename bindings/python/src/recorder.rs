@@ -214,7 +214,7 @@ impl Recorder {
         self.execute_command(python, Command::CloseSource {}, timeout).map(drop)
     }
 
-    #[pyo3(signature = (event_type, payload = None, *, zone = None, citations = None, pose = None, subjects = None, source = None, urgent = None, retained = None, observed = None, age = None, earliest_ns = None, latest_ns = None))]
+    #[pyo3(signature = (event_type, payload = None, *, zone = None, citations = None, pose = None, subjects = None, source = None, urgent = None, retained = None, observed = None, redelivered = None, age = None, earliest_ns = None, latest_ns = None))]
     #[expect(clippy::too_many_arguments, reason = "they are keyword arguments in Python")]
     fn record(
         &self,
@@ -229,6 +229,7 @@ impl Recorder {
         urgent: Option<Bound<'_, PyAny>>,
         retained: Option<Bound<'_, PyAny>>,
         observed: Option<Bound<'_, PyAny>>,
+        redelivered: Option<Bound<'_, PyAny>>,
         age: Option<Bound<'_, PyAny>>,
         earliest_ns: Option<Bound<'_, PyAny>>,
         latest_ns: Option<Bound<'_, PyAny>>,
@@ -260,6 +261,7 @@ impl Recorder {
             urgent: extract_flag(urgent, "urgent", omissions),
             retained: extract_flag(retained, "retained", omissions),
             observed: extract_flag(observed, "observed", omissions),
+            redelivered: extract_flag(redelivered, "redelivered", omissions),
             age: age.unwrap_or_default(),
         };
         let mut record_event = || match times {

@@ -97,6 +97,7 @@ class Recorder:
         urgent: bool = False,
         retained: bool = False,
         observed: bool = False,
+        redelivered: bool = False,
         age: float | None = None,
         earliest_ns: int | None = None,
         latest_ns: int | None = None,
@@ -107,7 +108,8 @@ class Recorder:
         answered within `response_timeout`; the event then stays queued, without a token.
 
         The event happened `age` seconds before the call, or before a time from `earliest_ns` to
-        `latest_ns`, which are readings of `read_clock_ns`.
+        `latest_ns`, which are readings of `read_clock_ns`. If it is `redelivered`, that is only
+        the time of a repetition, and its interval has no lower bound.
 
         A dict, list or number is recorded as JSON. An invalid field is omitted with a
         RuntimeWarning, and makes the event's span incomplete.

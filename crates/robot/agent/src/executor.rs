@@ -351,6 +351,7 @@ impl RequestExecutor {
             urgent: request.urgent,
             retained: request.retained,
             observed: request.observed,
+            redelivered: request.redelivered,
             age: request.age,
         };
         let source = self.sources.get_or_register_stream(request.source.as_deref(), arrival.earliest);

@@ -35,6 +35,8 @@ pub struct EventRequest<'a> {
     urgent: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     retained: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    redelivered: bool,
     /// The invalid fields that the client left out. Every release of the agent counts this as an omission.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub(crate) omitted: String,
@@ -64,6 +66,7 @@ impl<'a> From<&Event<'a>> for EventRequest<'a> {
             urgent: event.urgent,
             retained: event.retained,
             observed: event.observed,
+            redelivered: event.redelivered,
             omitted: String::new(),
         }
     }

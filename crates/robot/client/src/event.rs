@@ -28,6 +28,8 @@ pub struct Event<'a> {
     pub retained: bool,
     /// The event reports what another party said or did.
     pub observed: bool,
+    /// The event repeats a message of unknown age, such as a latched one. Its interval has no lower bound.
+    pub redelivered: bool,
     /// How long before this call the event happened.
     pub age: std::time::Duration,
 }

@@ -98,6 +98,9 @@ impl ChainWriter {
         }
         self.declare_late_event(event, source_id, earliest, update.latest, entry_time);
         self.event_delay = EntryDelay::from_nanoseconds(entry_time.cast_signed().abs_diff(earliest));
+        if event.redelivered {
+            self.remove_lower_bound(entry_time);
+        }
         let token = self.append_located_event(event, update);
         if let Some((event_type, schema)) = declared_schema {
             self.schemas.set_current(source_id, event_type, schema);
@@ -150,6 +153,15 @@ impl ChainWriter {
         while !is_declared || (is_late && !self.losses.can_date_late_event(earliest)) {
             self.append_declaration(&loss, is_late);
             (is_declared, loss.contradicted_watermark) = (true, None);
+        }
+    }
+
+    /// Leaves the next event without a lower bound. A late event has none unless the boot's last loss names a source.
+    fn remove_lower_bound(&mut self, entry_time: u64) {
+        self.event_delay = EntryDelay::MAX;
+        if self.losses.take_named_start() {
+            let loss = self.create_loss(None, 0, entry_time.cast_signed(), entry_time);
+            self.append_declaration(&loss, true);
         }
     }
 

@@ -28,6 +28,8 @@ pub(super) struct LossLog {
     /// The start that the last `cbb.loss` entry states, if that entry names a source and is in the open segment.
     /// The interval of a late event reaches back to it.
     named_start_time: Option<i64>,
+    /// Whether the last `cbb.loss` entry of this boot names a source, in whichever segment.
+    has_named_start: bool,
     refused_event_count: u64,
     overflow_entry_count: u64,
 }
@@ -80,6 +82,12 @@ impl LossLog {
 
     pub fn set_named_start_time(&mut self, start_time: Option<i64>) {
         self.named_start_time = start_time;
+        self.has_named_start |= start_time.is_some();
+    }
+
+    /// Returns whether a reader would bound a late event by an earlier loss. The caller must then declare an unnamed one.
+    pub fn take_named_start(&mut self) -> bool {
+        std::mem::take(&mut self.has_named_start)
     }
 
     /// Whether the interval of a late event that is appended now would reach back to `earliest`.

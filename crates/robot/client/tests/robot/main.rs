@@ -8,6 +8,7 @@ mod fixture;
 mod lanes;
 mod pacing;
 mod power_loss;
+mod redelivery;
 mod restart;
 mod spool;
 mod throttling;
