@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
@@ -14,6 +15,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import pytest
+import rclpy
 
 import cbb
 
@@ -166,3 +168,21 @@ def ros_domain_id() -> Iterator[int]:
         else:
             raise RuntimeError("ROS domains 1 to 100 are all reserved")
         yield domain_id
+
+
+@pytest.fixture(autouse=True)
+def restrict_discovery(monkeypatch: pytest.MonkeyPatch, ros_domain_id: int) -> None:
+    """ROS 2 nodes discover each other on loopback only."""
+    monkeypatch.setenv("ROS_AUTOMATIC_DISCOVERY_RANGE", "LOCALHOST")
+    monkeypatch.setenv("ROS_DOMAIN_ID", str(ros_domain_id))
+    monkeypatch.setenv("AMENT_PREFIX_PATH", sys.prefix)
+
+
+@pytest.fixture
+def node() -> Iterator[Any]:
+    """A ROS 2 node in the test's process."""
+    rclpy.init()
+    node = rclpy.create_node("test")
+    yield node
+    node.destroy_node()
+    rclpy.shutdown()

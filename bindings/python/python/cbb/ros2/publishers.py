@@ -25,9 +25,16 @@ def is_latched(qos: QoSProfile | int) -> bool:
     return not isinstance(qos, int) and qos.durability == DurabilityPolicy.TRANSIENT_LOCAL
 
 
-def list_publishers(node: Node, topic: str) -> dict[bytes, Any]:
-    """Return the endpoint information of each publisher of `topic`, by its identifier."""
-    return {bytes(it.endpoint_gid): it for it in node.get_publishers_info_by_topic(topic)}
+def list_publishers(node: Node, topic: str, is_best_effort: bool = False) -> dict[bytes, Any]:
+    """Return the endpoint information of each publisher of `topic`, by its identifier.
+
+    With `is_best_effort`, each offer is the one that a best-effort subscription gets.
+    """
+    endpoints = node.get_publishers_info_by_topic(topic)
+    if is_best_effort:
+        for endpoint in endpoints:
+            endpoint.qos_profile.reliability = ReliabilityPolicy.BEST_EFFORT
+    return {bytes(endpoint.endpoint_gid): endpoint for endpoint in endpoints}
 
 
 def get_publisher_id(info: Mapping[str, Any]) -> bytes:

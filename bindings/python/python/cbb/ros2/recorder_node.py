@@ -1,181 +1,105 @@
-"""Records chosen ROS 2 topics with their schemas: the `cbb-ros2-record` command."""
+"""The `cbb-ros2-record` command: a `TopicRecorder` that is a relay of the robot's agent."""
 
 import argparse
-import heapq
+import contextlib
+import errno
+import hashlib
+import itertools
 import os
 import signal
+import socket
 import sys
 import threading
-import time
-from collections.abc import Iterable
+from collections.abc import Mapping
 
 import rclpy
 from rclpy.executors import SingleThreadedExecutor
-from rclpy.node import Node
 from rclpy.signals import SignalHandlerOptions
 from rclpy.utilities import remove_ros_args
 
 from cbb import CbbError, Recorder
+from cbb.ros2.clock import read_time
 from cbb.ros2.continuity import DISCOVERY_SECONDS
 from cbb.ros2.executor_support import create_steady_clock
-from cbb.ros2.publishers import list_publishers
-from cbb.ros2.retained_entries import RetainedEntries
-from cbb.ros2.topic_reader import TopicReader
+from cbb.ros2.topic_reader import TopicOptions
+from cbb.ros2.topic_recorder import MAX_DISCOVERY_INTERVAL_SECONDS, TopicRecorder, resolve_topics
 
-DISCOVERY_INTERVAL_SECONDS = 0.1
-# In a longer interval a publisher can start and end unnoticed, or drop the node's subscription.
-MAX_DISCOVERY_INTERVAL_SECONDS = 2.0
-# If the node crashes or hangs, the robot is incomplete from its last request.
 STATUS_INTERVAL_SECONDS = 0.5
-INPUT_TIMEOUT_SECONDS = STATUS_INTERVAL_SECONDS + MAX_DISCOVERY_INTERVAL_SECONDS
-# Applies once the agent has answered `close_input`, and so has every request from before it.
+# A new publisher holds the watermark for at most one further discovery.
+WATERMARK_TIMEOUT_SECONDS = DISCOVERY_SECONDS + MAX_DISCOVERY_INTERVAL_SECONDS
+# The library sends at most one watermark in 0.1 s, and a robot's clock has some uncertainty.
+STOP_MARGIN_SECONDS = 0.2
 DRAIN_TIMEOUT_SECONDS = 3.0
 
 
-class TopicRecorder:
-    """Records each message of `topics` as an observed event whose type is the topic.
-
-    A topic is subscribed to once the graph has its type, with each quality of service that its
-    publishers offer. Messages of latched (transient-local) publishers are recorded as retained.
-    Those of `pose_topic`, which is recorded too, have the robot's pose in the site's frame.
-    """
-
-    def __init__(
-        self, node: Node, recorder: Recorder, topics: Iterable[str], pose_topic: str | None = None
-    ) -> None:
-        is_super_client = os.environ.get("ROS_SUPER_CLIENT") in ("TRUE", "True", "true", "1")
-        if os.environ.get("ROS_DISCOVERY_SERVER") and not is_super_client:
-            raise CbbError(
-                "with ROS_DISCOVERY_SERVER the node discovers no publishers; "
-                "set ROS_SUPER_CLIENT=TRUE before rclpy.init()"
-            )
-        self._node = node
-        self._recorder = recorder
-        self._pose_topics = {node.resolve_topic_name(pose_topic)} if pose_topic else set()
-        self.topics = sorted({node.resolve_topic_name(t) for t in topics} | self._pose_topics)
-        self._readers: dict[str, TopicReader] = {}
-        self._start_time = self._discovery_time = time.monotonic()
-        self._is_restart = False
-        self._retained_entries = RetainedEntries(recorder, self._log_error)
-        self._timer = node.create_timer(
-            DISCOVERY_INTERVAL_SECONDS, self._discover_publishers, clock=create_steady_clock()
-        )
-
-    def open_inputs(self) -> None:
-        """Make each topic an input of the agent. Call it before the executor runs."""
-        for topic in self.topics:
-            self._is_restart |= self._recorder.open_input(topic)
-
-    def close(self) -> None:
-        """Record the messages that are still queued, and unsubscribe."""
-        self._node.destroy_timer(self._timer)
-        self.declare_pending_losses()
-        for reader in self._readers.values():
-            reader.close()
-        self._readers.clear()
-
-    def declare_pending_losses(self) -> None:
-        """Record the queued messages, and declare each possible loss whose timeout still runs."""
-        self._discover_publishers()
-        for reader in self._readers.values():
-            reader.declare_pending_losses()
-        is_discovery_complete = time.monotonic() - self._start_time > DISCOVERY_SECONDS
-        if not is_discovery_complete and not all(map(self._node.count_publishers, self.topics)):
-            self._report_loss(self.topics, self._start_time)
-
-    def check_recorder(self) -> None:
-        """Find the schemas and latched messages that must be recorded again, or confirmed.
-
-        Call it periodically from the node's executor.
-        """
-        self._record_messages()
-        self._retained_entries.poll_status()
-
-    def _record_messages(self) -> None:
-        """Record the queued messages of all topics by time, since none is dated before the last."""
-        queues = [
-            [(message, reader) for message in reader.take_messages()]
-            for reader in self._readers.values()
-        ]
-        for message, reader in heapq.merge(*queues, key=lambda it: it[0].time):
-            reader.record_message(message)
-
-    def _discover_publishers(self) -> None:
-        previous_time, self._discovery_time = self._discovery_time, time.monotonic()
-        self._record_messages()
-        if self._discovery_time - previous_time > MAX_DISCOVERY_INTERVAL_SECONDS:
-            self._log_error(
-                f"the node did not run for {self._discovery_time - previous_time:.1f} s"
-            )
-            # A publisher can have started before the stall, and not have been listed yet.
-            self._report_loss(self.topics, previous_time - DISCOVERY_SECONDS)
-        for topic in self.topics:
-            if not self._update_reader(topic):
-                self._report_loss([topic], previous_time - DISCOVERY_SECONDS)
-        self._retained_entries.retry_entries()
-
-    def _update_reader(self, topic: str) -> bool:
-        """Return whether `topic` has a subscription for each of its publishers."""
-        publishers = list_publishers(self._node, topic)
-        reader = self._readers.get(topic)
-        endpoints = list(publishers.values())
-        if not endpoints and reader is None:
-            # A subscriber's type lets the node receive the first message of the first publisher.
-            endpoints = self._node.get_subscriptions_info_by_topic(topic)
-        type_names = {endpoint.topic_type for endpoint in endpoints}
-        if type_names and (reader is None or reader.type_name not in type_names):
-            if reader is not None:
-                reader.close()
-                del self._readers[topic]
-            try:
-                reader = self._readers[topic] = TopicReader(
-                    self._node,
-                    self._recorder,
-                    self._retained_entries,
-                    topic,
-                    min(type_names),
-                    has_pose=topic in self._pose_topics,
-                    start_time=self._start_time,
-                    handle_messages=self._record_messages,
-                    is_restart=self._is_restart,
-                )
-            except (AttributeError, ImportError, LookupError, OSError) as error:
-                self._log_error(f"cannot record topic={topic}: {error}")
-                return not publishers
-            self._node.get_logger().info(f"recording topic={topic} type={reader.type_name}")
-        if reader is not None:
-            reader.update_publishers(publishers)
-            reader.update_subscriptions(endpoints)
-        return len(type_names) == 1 or not publishers
-
-    def _report_loss(self, topics: Iterable[str], start_time: float) -> None:
-        for topic in topics:
-            self._retained_entries.mark_outdated(topic)
-        self._recorder.report_dropped_events(0, time.monotonic() - start_time)
-
-    def _log_error(self, message: str) -> None:
-        self._node.get_logger().error(message, throttle_duration_sec=5.0)
-
-
-def main() -> int:
-    """Record the topics on the command line until interrupted."""
+def parse_arguments() -> argparse.Namespace:
+    """Return the command line, without the arguments of ROS."""
     parser = argparse.ArgumentParser(description="Record ROS 2 topics with their schemas.")
     parser.add_argument("--socket", default="/run/cbb/agent.sock", help="the agent's socket")
+    parser.add_argument("--name", default="ros2", help="the source's name (default: ros2)")
     parser.add_argument(
         "--pose-topic",
         metavar="TOPIC",
         help="a topic of Odometry, PoseStamped or the like, with the pose in the site's frame",
     )
+    for option, description in [
+        ("--periodic-topic", "a topic on which each publisher publishes at least every 3 s"),
+        ("--unsynchronized-topic", "a topic from a host whose wall clock is not synchronized"),
+        ("--best-effort-topic", "a topic whose publishers the node must never block"),
+    ]:
+        parser.add_argument(option, action="append", default=[], metavar="TOPIC", help=description)
     parser.add_argument("topics", nargs="*", metavar="TOPIC")
-    arguments = parser.parse_args(remove_ros_args(sys.argv)[1:])
-    if not arguments.topics and not arguments.pose_topic:
+    arguments = parser.parse_intermixed_args(remove_ros_args(sys.argv)[1:])
+    arguments.topics_by_option = {
+        "has_pose": [arguments.pose_topic] if arguments.pose_topic else [],
+        "is_periodic": arguments.periodic_topic,
+        "is_unsynchronized": arguments.unsynchronized_topic,
+        "is_best_effort": arguments.best_effort_topic,
+    }
+    if not arguments.topics and not any(arguments.topics_by_option.values()):
         parser.error("name at least one TOPIC")
-    try:
+    return arguments
+
+
+def reserve_name(reservation: socket.socket, socket_path: str, base_name: str) -> str:
+    """Return `base_name`, or `base_name-N` if that many nodes of the agent run with it.
+
+    The agent takes relays of one name for each other's replacements, so it would not miss a crashed
+    one. The name is reserved until the Unix socket `reservation` is closed.
+    """
+    for number in itertools.count(1):
+        name = base_name if number == 1 else f"{base_name}-{number}"
+        digest = hashlib.sha256(os.fsencode(f"{os.path.realpath(socket_path)}\0{name}"))
+        try:
+            reservation.bind(f"\0cbb-ros2-record-{digest.hexdigest()}")
+            break
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+    return name
+
+
+def connect_recorder(
+    socket_path: str | os.PathLike[str], name: str, topics: Mapping[str, TopicOptions]
+) -> Recorder:
+    """Register the relay `name`, with the guarantee that `topics` allow."""
+    sporadic_topics = [topic for topic, options in topics.items() if not options.is_periodic]
+    return Recorder.connect_relay(
+        socket_path,
+        name=name,
+        kind="ros2",
+        max_age=DISCOVERY_SECONDS + WATERMARK_TIMEOUT_SECONDS,
+        timeout=WATERMARK_TIMEOUT_SECONDS,
+        guarantee="delivered" if sporadic_topics else "complete",
+        sporadic_topics=sporadic_topics,
         # The node needs no token, so it never waits for the agent.
-        recorder = Recorder.connect(arguments.socket, source="cbb_ros2_record", response_timeout=0)
-    except CbbError as error:
-        print(f"error: {error}", file=sys.stderr)
-        return 1
+        response_timeout=0,
+    )
+
+
+def main() -> int:
+    """Record the topics on the command line until interrupted."""
+    arguments = parse_arguments()
     # A discovery server tells an ordinary client only of topics on which it has an endpoint.
     os.environ["ROS_SUPER_CLIENT"] = "TRUE"
     # The context must outlast a signal, so that the queued messages can still be taken.
@@ -183,30 +107,33 @@ def main() -> int:
     stop_requested = threading.Event()
     for stop_signal in (signal.SIGINT, signal.SIGTERM):
         signal.signal(stop_signal, lambda *_: stop_requested.set())
-    node = rclpy.create_node("cbb_recorder")
-    executor = SingleThreadedExecutor()
-    executor.add_node(node)
-    with recorder:
-        topic_recorder = TopicRecorder(node, recorder, arguments.topics, arguments.pose_topic)
-        topic_recorder.open_inputs()
-        recorder.set_input_timeout(INPUT_TIMEOUT_SECONDS)
+    with contextlib.ExitStack() as resources:
+        resources.callback(rclpy.try_shutdown)
+        node = rclpy.create_node("cbb_recorder")
+        topics = resolve_topics(node, arguments.topics, **arguments.topics_by_option)
+        reservation = resources.enter_context(socket.socket(socket.AF_UNIX))
+        name, start_time = reserve_name(reservation, arguments.socket, arguments.name), read_time()
+        try:
+            recorder = connect_recorder(arguments.socket, name, topics)
+        except CbbError as error:
+            print(f"error: {error}", file=sys.stderr)
+            return 1
+        # The relay stays open, so the robot is incomplete until the node returns or is removed.
+        resources.callback(recorder.close, DRAIN_TIMEOUT_SECONDS)
+        node.get_logger().info(f"registered source={name}")
+        topic_recorder = TopicRecorder(node, recorder, [], options=topics, start_time=start_time)
+        resources.callback(topic_recorder.close)
         topic_recorder.check_recorder()
         node.create_timer(
             STATUS_INTERVAL_SECONDS, topic_recorder.check_recorder, clock=create_steady_clock()
         )
+        executor = SingleThreadedExecutor()
+        executor.add_node(node)
         while not stop_requested.is_set():
             executor.spin_once()
-        topic_recorder.check_recorder()
-        # The agent can stop before the node has exited.
-        topic_recorder.declare_pending_losses()
-        try:
-            # A restart is incomplete from here. Earlier messages can have an unlisted publisher.
-            recorder.close_input()
-            deadline = time.monotonic() + DISCOVERY_SECONDS
-            while time.monotonic() < deadline:
-                executor.spin_once()
-        finally:
-            topic_recorder.close()
-        recorder.close(DRAIN_TIMEOUT_SECONDS)
-    rclpy.try_shutdown()
+        # A successor can take the name, while this node accounts for the time up to the signal.
+        reservation.close()
+        stop_time = read_time() + STOP_MARGIN_SECONDS
+        while topic_recorder.watermark < stop_time:
+            executor.spin_once()
     return 0

@@ -1,4 +1,4 @@
-"""Records schemas and latched messages again until the recorder has accepted them.
+"""Records latched messages again until the recorder has accepted them.
 
 A publisher sends a latched message once. If it is refused, its successor may never come.
 After an overflow, a latched message is known to be in force only once it is confirmed.
@@ -6,29 +6,26 @@ After an overflow, a latched message is known to be in force only once it is con
 
 import contextlib
 import dataclasses
-import functools
 import time
 from collections.abc import Callable, Mapping
 from typing import Any
 
 from cbb import CbbError, Receipt, Recorder
-from cbb.ros2.schemas import read_definition
 
 RETRY_INTERVAL_SECONDS = 2.0
 STATUS_TIMEOUT_SECONDS = 0.05
-SCHEMA_PREFIX = "cbb.schema:"
 
-EntryRecorder = Callable[[float | None], Receipt | None]
-"""Records one entry. It takes the age of a repetition in seconds, or None the first time."""
+EntryRecorder = Callable[[bool], Receipt | None]
+"""Records one entry. It takes whether the entry is a repetition."""
 
 
 @dataclasses.dataclass
 class _Entry:
     record: EntryRecorder
-    publication_time: float | None
-    """None if the entry stands for no event of the present chain."""
+    publisher_id: bytes
+    """Empty if it is unknown."""
     is_current: bool
-    """It is the whole message, and no later one of its topic can have been lost."""
+    """It is the whole message, and no successor can have been lost."""
     attempt_time: float = 0.0
     is_refused: bool = False
     max_sequence: int | None = None
@@ -52,29 +49,21 @@ class RetainedEntries:
         event_type: str,
         source: str | None,
         record: EntryRecorder,
-        publication_time: float | None = None,
+        publisher_id: bytes = b"",
         is_current: bool = False,
     ) -> Receipt | None:
         """Call `record` now, and again if its entry is refused before another replaces it."""
-        entry = self._entries[event_type, source] = _Entry(record, publication_time, is_current)
-        return self._attempt_recording(event_type, entry, None)
+        entry = self._entries[event_type, source] = _Entry(record, publisher_id, is_current)
+        return self._attempt_recording(event_type, entry, is_repetition=False)
 
-    def record_schema(self, topic: str, type_name: str) -> None:
-        """Record the definition of `type_name` as the schema of the event type `topic`."""
-        record = functools.partial(
-            self._recorder.record_schema,
-            topic,
-            message_encoding="cdr",
-            name=type_name,
-            encoding="ros2msg",
-            data=read_definition(type_name).encode(),
-        )
-        self.record_entry(SCHEMA_PREFIX + topic, None, lambda _: record())
+    def mark_outdated(self, topic: str, publisher_id: bytes = b"") -> None:
+        """Confirm no present entry of `topic` whose successor may be lost.
 
-    def mark_outdated(self, topic: str) -> None:
-        """Confirm none of the present entries of `topic`, whose successors may be lost."""
+        With a `publisher_id`, the entries of other known publishers stay current.
+        """
         for (event_type, _), entry in self._entries.items():
-            entry.is_current &= event_type != topic
+            if event_type == topic and len({publisher_id, entry.publisher_id} - {b""}) < 2:
+                entry.is_current = False
 
     def find_refused_entries(self) -> None:
         """Find the entries that the agent has refused after their calls returned."""
@@ -95,9 +84,7 @@ class RetainedEntries:
         due_time = time.monotonic() - RETRY_INTERVAL_SECONDS
         for (event_type, _), entry in self._entries.items():
             if entry.is_refused and entry.attempt_time <= due_time:
-                # The age makes the span from the publication to the late entry incomplete.
-                age = time.monotonic() - entry.publication_time if entry.publication_time else 0.0
-                self._attempt_recording(event_type, entry, age)
+                self._attempt_recording(event_type, entry, is_repetition=True)
 
     def update_status(self, status: Mapping[str, Any]) -> None:
         """Find the entries that a restart may have lost, and confirm the others after an overflow.
@@ -113,12 +100,9 @@ class RetainedEntries:
         can_have_overflow = has_new_overflow or has_new_boot
         if can_have_overflow:
             self._overflow_time = time.monotonic()
-        for (event_type, _), entry in self._entries.items():
-            if has_new_chain:
-                entry.is_refused, entry.publication_time = True, None
-            # A schema has no confirmation, and a crash can have lost its replacement.
-            outlasts_crash = entry.is_durable and not event_type.startswith(SCHEMA_PREFIX)
-            entry.is_refused |= has_new_boot and not (is_clean_restart or outlasts_crash)
+        for entry in self._entries.values():
+            can_be_lost = has_new_boot and not (is_clean_restart or entry.is_durable)
+            entry.is_refused |= has_new_chain or can_be_lost
             if entry.max_sequence is None:
                 entry.max_sequence = status["last_sequence"]
             entry.is_durable |= status["durable_entry_count"] > entry.max_sequence
@@ -135,12 +119,12 @@ class RetainedEntries:
                 self._recorder.record(f"cbb.confirm:{event_type}", source=source, retained=True)
 
     def _attempt_recording(
-        self, event_type: str, entry: _Entry, age: float | None
+        self, event_type: str, entry: _Entry, is_repetition: bool
     ) -> Receipt | None:
         entry.attempt_time, entry.is_refused = time.monotonic(), False
         entry.max_sequence, entry.is_durable = None, False
         try:
-            return entry.record(age)
+            return entry.record(is_repetition)
         except CbbError as error:
             entry.is_refused = True
             self._log_error(f"cannot record type={event_type}: {error}")

@@ -1,11 +1,14 @@
 """Message definitions in the `ros2msg` encoding that MCAP readers expect."""
 
+import contextlib
 import importlib
 import re
 from pathlib import Path
 from typing import Any
 
 from ament_index_python.packages import get_package_share_directory
+
+from cbb import Recorder, SpoolFullError
 
 _DEFINITION_SEPARATOR = "=" * 80
 # Message types start with an upper-case letter; primitive types do not.
@@ -39,3 +42,13 @@ def read_definition(type_name: str) -> str:
             if dependency not in types:
                 types.append(dependency)
     return "\n".join(sections)
+
+
+def declare_schema(recorder: Recorder, topic: str, type_name: str) -> None:
+    """Declare the definition of `type_name` as the schema of the recorder's events of `topic`."""
+    data = read_definition(type_name).encode()
+    # A refused schema stays declared for the session, and precedes the topic's next event.
+    with contextlib.suppress(SpoolFullError):
+        recorder.record_schema(
+            topic, message_encoding="cdr", name=type_name, encoding="ros2msg", data=data
+        )

@@ -32,7 +32,7 @@ from cbb.ros2.publishers import (
     list_publishers,
 )
 from cbb.ros2.retained_entries import RETRY_INTERVAL_SECONDS, RetainedEntries
-from cbb.ros2.schemas import get_type_name
+from cbb.ros2.schemas import declare_schema, get_type_name
 
 MAX_BUFFERED_MESSAGES = 1024
 """Limit of both the messages that wait for a token and the tokens that wait for a message."""
@@ -112,9 +112,11 @@ class RecordingPublisher:
         self._publication_count = 0
         self._lock = threading.Lock()
         self._retained_entries = RetainedEntries(recorder, self._log_error)
-        self._retained_entries.record_schema(self._topic, get_type_name(message_class))
-        self._retained_entries.poll_status()
-        node.create_timer(RETRY_INTERVAL_SECONDS, self._retry_entries, clock=create_steady_clock())
+        declare_schema(recorder, self._topic, get_type_name(message_class))
+        if self._is_latched:
+            self._retained_entries.poll_status()
+            clock = create_steady_clock()
+            node.create_timer(RETRY_INTERVAL_SECONDS, self._retry_entries, clock=clock)
 
     def _list_node_publishers(self) -> set[bytes]:
         publishers = list_publishers(self._node, self._topic)
@@ -155,8 +157,7 @@ class RecordingPublisher:
                 receipt = self._retained_entries.record_entry(
                     self._topic,
                     self._source,
-                    lambda age: record_event(age=age or 0.0),
-                    time.monotonic(),
+                    lambda is_repetition: record_event(redelivered=is_repetition),
                 )
             else:
                 try:
