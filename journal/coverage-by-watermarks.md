@@ -36,7 +36,7 @@ presence proofs and holds share it.
 
 - A query reads each selected robot up to its closing watermark, and its last source list with that list's anchors.
 - Seals stand for a robot's entries only once they reach 510 ms past the window. A robot that stops sooner is read in full.
-- A search finds a late event only near its entry's time. In the rest of its declared span, the search names the robot as incomplete, and a query lists the event.
+- A search of a stream with a declared loss also visits the later records whose declarations can reach its range, which the query's `find_losses` names. At first it found a late event only near its entry's time.
 
 ## Cost on the servers
 

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::count::{CountField, Counter, MAX_ROW_COUNT, Tally};
 use crate::field_tally::FieldTally;
 use crate::filter::EventFilter;
+use crate::late_records::find_late_records;
 use crate::scan::{Candidates, MAX_CONCURRENT_STREAMS, Progress, SCAN_DURATION, StreamFilter};
 use crate::scan_expiry::ScanExpiry;
 use crate::service::{Service, ServiceError, get_holding_status};
@@ -124,8 +125,9 @@ impl Service {
         let (window, policy) =
             (context.request.window, ClockPolicy::new(context.request.clock_error_bound_ns, enrolled_at));
         let is_forked = get_status()?.is_forked || is_forked;
-        let expiry_set = context.request.expiry_set.clone();
-        let filter = StreamFilter { stream, is_forked, filter: context.filter.clone(), window, policy, expiry_set };
+        let (filter, expiry_set) = (context.filter.clone(), context.request.expiry_set.clone());
+        let late_records = find_late_records(&self.store, &stream, window, policy).await?;
+        let filter = StreamFilter { stream, is_forked, filter, window, policy, expiry_set, late_records };
         let is_unique = !is_forked && stream.class == StreamClass::Sealed;
         let mut count = StreamCount { remainder: sequences.clone(), ..StreamCount::default() };
         while let Some(&range) = count.remainder.get_ranges().first()

@@ -52,7 +52,7 @@ impl Service {
     pub(crate) async fn find_irregularities(&self, request: FindIrregularities) -> Vec<Irregularities> {
         let (request, deadline, mut searches) = (&request, Instant::now() + SCAN_DURATION, Vec::new());
         for robot in &request.robots {
-            searches.extend(self.store.list_streams(robot.robot).into_iter().map(|status| async move {
+            searches.extend(robot.list_streams(&self.store).into_iter().map(|status| async move {
                 let unreadable = Irregularities { stream: status.key, times: None, remainder: None };
                 self.examine_stream(request, robot, status, deadline).await.unwrap_or(unreadable)
             }));

@@ -40,6 +40,7 @@ mod hedge;
 mod holders;
 mod index_lookup;
 mod irregularities;
+mod late_records;
 mod later_chains;
 mod loader;
 mod lost_ranges;

@@ -9,11 +9,11 @@ use cbb_causality::{ClockPolicy, Interval, RECEIPT_DELAY_NS, Window, estimate_su
 use cbb_control_state::Robot;
 use cbb_expiry::ExpirySet;
 use cbb_format::{
-    DecodedSegment, Entry, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
-    TimeInterval,
+    ChainId, DecodedSegment, Entry, EntryDelay, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord,
+    StreamClass, StreamKey, Summary, TimeInterval,
 };
 use cbb_platform::WorkClass;
-use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
+use cbb_storage::{SearchInterrupt, Store, StoreError, StreamIndex, StreamStatus};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use crate::field_tally::FieldTally;
 use crate::filter::EventFilter;
+use crate::late_records::find_late_records;
 use crate::messages::QuorumRead;
 use crate::revocation::Revocations;
 use crate::scan_expiry::ScanExpiry;
@@ -183,14 +184,22 @@ pub(crate) struct ScannedRobot {
     pub(crate) robot: RobotId,
     pub(crate) enrolled_at: i64,
     pub(crate) revocations: Revocations,
+    /// The chains that the coordinator's registry has for the robot.
+    chains: Vec<ChainId>,
     /// What earlier scans left of each stream. A stream that is not listed is scanned in full.
     pub(crate) remainders: Vec<(StreamKey, Option<SequenceRange>)>,
 }
 
 impl ScannedRobot {
     pub(crate) fn new(robot: &Robot) -> Self {
-        let revocations = Revocations::new(robot);
-        Self { robot: robot.id, enrolled_at: robot.enrolled_at, revocations, remainders: Vec::new() }
+        let (revocations, chains) = (Revocations::new(robot), robot.chains.iter().map(|chain| chain.id).collect());
+        Self { robot: robot.id, enrolled_at: robot.enrolled_at, revocations, chains, remainders: Vec::new() }
+    }
+
+    /// Returns the robot's streams in `store`. The store can also have another robot's chain under this robot's id:
+    /// two histories can assign one id twice, and a genesis entry can overrule a claim.
+    pub(crate) fn list_streams(&self, store: &Store) -> Vec<StreamStatus> {
+        store.list_streams(self.robot).into_iter().filter(|status| self.chains.contains(&status.key.chain)).collect()
     }
 
     /// Returns what is left of `stream`, if an earlier request has started on it.
@@ -243,6 +252,15 @@ pub(crate) struct StreamFilter {
     pub(crate) policy: ClockPolicy,
     /// As [`Scan::expiry_set`].
     pub(crate) expiry_set: ExpirySet,
+    /// The result of [`find_late_records`].
+    pub(crate) late_records: SequenceSet,
+}
+
+impl StreamFilter {
+    /// Returns the first of `sequences` that is in `late_records`.
+    fn find_late_sequence(&self, sequences: SequenceRange) -> Option<u64> {
+        self.late_records.get_ranges().iter().find_map(|range| Some(range.intersect(&sequences)?.first))
+    }
 }
 
 /// The records of one block whose summaries allow a match.
@@ -292,7 +310,7 @@ impl Service {
         let Scan { window, clock_error_bound_ns, filter, mut best, robots, expiry_set } = request;
         let (filter, deadline, mut scans) = (Arc::new(filter), Instant::now() + SCAN_DURATION, Vec::new());
         for robot in &robots {
-            for status in self.store.list_streams(robot.robot) {
+            for status in robot.list_streams(&self.store) {
                 let policy = ClockPolicy::new(clock_error_bound_ns, robot.enrolled_at);
                 let filter = StreamFilter {
                     stream: status.key,
@@ -301,6 +319,7 @@ impl Service {
                     window,
                     policy,
                     expiry_set: expiry_set.clone(),
+                    late_records: SequenceSet::default(),
                 };
                 scans.push(self.start_scan(filter, robot, status));
             }
@@ -378,11 +397,11 @@ impl Service {
     /// Returns what the index says of the stream of `stream_filter`, with all that is left to scan.
     async fn start_scan(
         &self,
-        stream_filter: StreamFilter,
+        mut stream_filter: StreamFilter,
         robot: &ScannedRobot,
         status: StreamStatus,
     ) -> (StreamFilter, StreamScan) {
-        let (proven_range, unreadable) = match find_proven_range(&self.store, &status, stream_filter.window).await {
+        let (proven_range, unreadable) = match self.find_scanned_range(&mut stream_filter, &status).await {
             Ok(range) => (range, SequenceSet::default()),
             Err(_) => (None, status.ranges.iter().map(|range| range.sequences).collect()),
         };
@@ -397,6 +416,18 @@ impl Service {
             is_forked: status.is_forked,
         };
         (stream_filter, scan)
+    }
+
+    /// Sets the late records of `filter`. Returns a range with those, and with the entries between the window's proven bounds.
+    async fn find_scanned_range(
+        &self,
+        filter: &mut StreamFilter,
+        status: &StreamStatus,
+    ) -> Result<Option<SequenceRange>, StoreError> {
+        let Some(range) = find_proven_range(&self.store, status, filter.window).await? else { return Ok(None) };
+        filter.late_records = find_late_records(&self.store, &filter.stream, filter.window, filter.policy).await?;
+        let last_late_sequence = filter.late_records.get_ranges().last().map_or(0, |records| records.last);
+        Ok(Some(SequenceRange::new(range.first, range.last.max(last_late_sequence))))
     }
 
     /// For each stream of `requests`, reads the next blocks of its sequences that can have a match in `window`.
@@ -460,11 +491,18 @@ fn find_candidates(
             .map(|time| Interval::new(time.earliest, time.latest.saturating_add(delay)));
         let is_past_window = if is_newest_first { last_time.is_before(window) } else { first_time.is_after(window) };
         // The sequences of a forked stream are not in order of time, and a read returns every branch.
-        if is_past_window && !filter.is_forked {
-            unscanned_hlc = Some(block.first.hlc).filter(|_| !first_time.is_after(filter.window.add_max_delay()));
-            break;
+        let has_late_record = filter.find_late_sequence(block.range.sequences).is_some();
+        if is_past_window && !filter.is_forked && (is_newest_first || !has_late_record) {
+            let hlc = Some(block.first.hlc).filter(|_| !first_time.is_after(filter.window.add_max_delay()));
+            unscanned_hlc = unscanned_hlc.or(hlc);
+            let later = SequenceRange::new(block.range.sequences.last + 1, u64::MAX).intersect(&sequences);
+            let next_late_sequence =
+                later.filter(|_| !is_newest_first).and_then(|later| filter.find_late_sequence(later));
+            rest = next_late_sequence.map(|first| SequenceRange::new(first, sequences.last));
+            continue;
         }
-        if Interval::new(first_time.earliest, last_time.latest).overlaps(window) || filter.is_forked {
+        if Interval::new(first_time.earliest, last_time.latest).overlaps(window) || filter.is_forked || has_late_record
+        {
             let summaries = if filter.is_forked { None } else { index.split_block(&block) };
             let read = |summaries: Vec<Summary>| {
                 let matching = summaries.iter().filter(|summary| filter.filter.can_match_block(summary));
@@ -556,7 +594,9 @@ impl Candidates {
                 }
                 let interval = self.estimate_time(record.get_summary(), header.boot, header.monotonic_time);
                 let (event_interval, payload) = (interval.add_delay(header.flags.delay), entry.payload.get_bytes());
-                if !event_interval.overlaps(*window) {
+                let is_late =
+                    header.flags.delay == EntryDelay::MAX && self.filter.late_records.contains(header.sequence);
+                if !event_interval.overlaps(*window) && !is_late {
                     continue;
                 }
                 if filter.needs_payload() && payload.is_none() {
@@ -629,6 +669,7 @@ mod tests {
             window,
             policy,
             expiry_set: Default::default(),
+            late_records: Default::default(),
         };
         let times = estimate_summary_times([&block].into_iter(), &policy)[0];
         let candidates = Candidates { filter, records: None, sequences: block.range.sequences, block, times };
@@ -657,6 +698,7 @@ mod tests {
             window,
             policy,
             expiry_set: Default::default(),
+            late_records: Default::default(),
         };
         let create_interval =
             |sequence, width| Interval::new(chain.get_time(sequence), chain.get_time(sequence) + width);

@@ -86,7 +86,15 @@ mod tests {
     fn tombstone_that_overlaps_the_start_of_a_block_is_not_certain_for_its_end() {
         let (stream, window) = (TestChain::new(1).stream, Window { from: 80, to: 90 });
         let (policy, expiry_set) = (ClockPolicy::new(0, 0), Default::default());
-        let filter = StreamFilter { stream, is_forked: false, filter: Arc::default(), window, policy, expiry_set };
+        let filter = StreamFilter {
+            stream,
+            is_forked: false,
+            filter: Arc::default(),
+            window,
+            policy,
+            expiry_set,
+            late_records: Default::default(),
+        };
         let judge = |last| {
             let (deleted, times) =
                 ([SequenceRange::new(0, last)].into_iter().collect(), [10, 100].map(|it| Interval::new(it, it)));
@@ -107,6 +115,7 @@ mod tests {
             let (window, policy) =
                 (Window { from: chain.get_time(first), to: chain.get_time(last) }, ClockPolicy::new(0, 0));
             let filter = StreamFilter {
+                late_records: Default::default(),
                 stream: chain.stream,
                 is_forked: false,
                 filter: Arc::default(),

@@ -278,7 +278,7 @@ impl Search {
     ) -> Result<Vec<SiteEvent<'a>>, QueryError> {
         let (mut matches, mut payloads) = (Vec::new(), answer.payload_reader());
         for event in events {
-            let (zone, interval) = (event.zone().unwrap_or_default(), event.interval());
+            let (zone, interval) = (event.zone().unwrap_or_default(), event.stated_interval());
             let site = self.selections.iter().zip(filters).find(|(selection, filter)| {
                 interval.overlaps(selection.window())
                     && event

@@ -266,3 +266,29 @@ async fn search_gives_a_revoked_entry_the_interval_of_the_query() {
         assert_eq!(found["events"][0][field], expected[field], "{field}");
     }
 }
+
+#[tokio::test]
+async fn finds_a_late_event_in_each_part_of_its_interval() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    let before = Timestamp::now();
+    agent.save_event(json!({"type": "start"})).await;
+    let start = Timestamp::now();
+    agent.save_event(json!({"type": "brake"})).await;
+    let end = Timestamp::now();
+    // The late event is in a later block than the first anchor after the window.
+    wait_for_event_age(&cluster, "--type brake", 6).await;
+    let age_ms = Timestamp::now().duration_since(start).as_millis();
+    agent.save_event(json!({"type": "brake", "age_ms": age_ms, "payload": "late"})).await;
+    agent.save_event(json!({"type": "brake"})).await;
+    agent.finish().await;
+
+    let window = format!("--site plant --from {start} --to {end} --type brake");
+    assert_eq!(list_events(&run_query(&cluster, &window).await).len(), 2);
+    assert_eq!(count_matches(&cluster, &window).await, [2; 2]);
+    assert_eq!(count_matches(&cluster, &format!("{window} --text late")).await, [1; 2]);
+    let newest = run_search(&cluster, &format!("{window} --newest-first --limit 1")).await;
+    assert_eq!((&newest["events"][0]["payload_base64"], &newest["truncated"]), (&json!("bGF0ZQ=="), &json!(true)));
+    let (from, to) = (before - jiff::SignedDuration::from_secs(9), before - jiff::SignedDuration::from_secs(8));
+    assert_eq!(count_matches(&cluster, &format!("--site plant --from {from} --to {to} --type brake")).await, [0; 2]);
+}
