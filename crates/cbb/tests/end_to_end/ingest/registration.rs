@@ -84,6 +84,12 @@ async fn genesis_entry_takes_a_chain_from_the_robot_that_claimed_it() {
     cluster.run("robot salvage cart").await.assert_success();
     run_boot(&cluster, "", &["online"]).await;
     assert_types(&cluster, &["offline", "online"]).await;
+    // The stores still have the claim under the intruder's id.
+    let selection = format!("{} --include-system --format json", SELECTION.replace("cart", "intruder"));
+    let answer = cluster.run(&format!("query {selection}")).await.parse_json();
+    let counted = cluster.run(&format!("search {selection} --count")).await.parse_json();
+    assert_eq!(counted["total_count"], answer["events"].as_array().unwrap().len());
+    assert_eq!(counted["possibly_incomplete"], json!([{"robot": "intruder", "reason": "not_sealed"}]));
 }
 
 #[tokio::test]
@@ -99,19 +105,46 @@ async fn copy_of_a_lost_genesis_entry_takes_a_chain_from_the_robot_that_claimed_
     assert_types(&cluster, &["offline", "online"]).await;
 }
 
+/// Asserts that the claim of `intruder` is reported for both robots, and that no loss is.
+async fn assert_dispute_is_reported(cluster: &TestCluster) {
+    let findings = cluster.run("findings --format json").await.parse_json()["findings"].take();
+    let is_dispute = |finding: &&Value| finding["detail"].as_str().unwrap().contains("has sealed this chain too");
+    let disputes = Value::from_iter(findings.as_array().unwrap().iter().filter(is_dispute).cloned());
+    let mut robots = list_field(&disputes, "robot");
+    robots.sort();
+    assert_eq!(robots, ["cart", "intruder"], "{findings}");
+    assert!(!list_finding_kinds(cluster).await.contains(&"recorder_loss".to_owned()), "{findings}");
+}
+
 #[tokio::test]
-#[should_panic(expected = "belongs to another robot")]
-async fn known_issue_claim_blocks_a_chain_without_its_genesis_entry() {
+async fn salvage_saves_a_claimed_chain_without_its_genesis_entry() {
     let cluster = start_cluster(3).await;
     wipe_spool(&cluster);
     lose_boot(&cluster, &[], &["offline"]).await;
     claim_chain(&cluster).await;
-    wait_until("the event is listed", async || {
-        let output = cluster.run("robot salvage cart").await;
-        assert!(!output.stderr.contains("belongs to another robot"), "{}", output.stderr);
-        (list_field(&query_events(&cluster).await, "type") == ["offline"]).then_some(())
-    })
-    .await;
+    let output = cluster.run("robot salvage cart").await;
+    assert!(!output.stderr.contains("belongs to another robot"), "{}", output.stderr);
+    assert_eq!(assert_types(&cluster, &["offline"]).await[0]["unsealed"], true);
+    assert_dispute_is_reported(&cluster).await;
+}
+
+#[tokio::test]
+async fn robot_uploads_a_claimed_chain_without_its_genesis_entry() {
+    let cluster = start_cluster(3).await;
+    wipe_spool(&cluster);
+    lose_boot(&cluster, &[], &["offline"]).await;
+    claim_chain(&cluster).await;
+    run_boot(&cluster, "", &["online", ROTATE, "rotated"]).await;
+    run_boot(&cluster, "", &["restarted"]).await;
+    wipe_spool(&cluster);
+    run_boot(&cluster, "", &["new_chain"]).await;
+    let events = assert_types(&cluster, &["offline", "online", "rotated", "restarted", "new_chain"]).await;
+    let unsealed_flags = Vec::from_iter(events.iter().map(|event| event["unsealed"] == true));
+    assert_eq!(unsealed_flags, [true, true, true, true, false]);
+    assert_dispute_is_reported(&cluster).await;
+    let selection = SELECTION.replace(" --robot cart", "");
+    cluster.run(&format!("export {selection} --output both.cbb")).await.assert_success();
+    cluster.run("verify both.cbb --trust-root cluster/trust-root.json").await.assert_success();
 }
 
 /// The stores then hold records whose chain and keys no registry has, as earlier releases left them.

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::{Command, ImportCommand, MAX_FINDINGS_PER_ROBOT_AND_KIND, QUORUM_SIZE};
+use cbb_control_state::{Command, ControlState, ImportCommand, MAX_FINDINGS_PER_ROBOT_AND_KIND, QUORUM_SIZE};
 use cbb_format::{ChainId, Finding, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
 use cbb_protocol::robot::Holdings;
 use parking_lot::Mutex;
 
 use super::declarations::Declaration;
+use super::disputed_chains::find_substitute_stream;
 use crate::context::Context;
 
 /// Lets this node's own copy of a just acknowledged segment land, which spares the peers a request.
@@ -30,6 +31,12 @@ pub(super) fn start(context: &Arc<Context>) {
             task_context.queue_declaration(declaration);
         }
     });
+}
+
+/// Iterates over the streams in which an acknowledged segment of `chain` can be saved.
+fn iter_acknowledged_streams(state: &ControlState, robot: RobotId, chain: ChainId) -> impl Iterator<Item = StreamKey> {
+    let streams = [StreamClass::Sealed, StreamClass::AfterRevocation].map(|class| StreamKey { robot, chain, class });
+    streams.into_iter().chain(find_substitute_stream(state, robot, chain))
 }
 
 impl Context {
@@ -101,10 +108,10 @@ impl Context {
     pub(super) fn find_missing_sequences(&self, robot: RobotId, chain: ChainId, entry_count: u64) -> SequenceSet {
         let mut missing: SequenceSet =
             entry_count.checked_sub(1).map(|last| SequenceRange::new(0, last)).into_iter().collect();
-        for class in [StreamClass::Sealed, StreamClass::AfterRevocation] {
-            missing = missing.subtract(&self.list_held_sequences(&StreamKey { robot, chain, class }));
-        }
         let state = self.control.get_state();
+        for stream in iter_acknowledged_streams(&state, robot, chain) {
+            missing = missing.subtract(&self.list_held_sequences(&stream));
+        }
         let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
         findings
             .filter(|finding| {
@@ -126,9 +133,8 @@ impl Context {
         let nodes: Vec<_> = shard.list_nodes().into_iter().collect();
         let inventories = self.fetch_inventories(&nodes, &state, &[robot]).await;
         let streams = inventories.values().flat_map(|inventory| &inventory.streams);
-        for stream in
-            streams.filter(|stream| stream.key.chain == holdings.chain && stream.key.class != StreamClass::Unsealed)
-        {
+        let acknowledged_streams = Vec::from_iter(iter_acknowledged_streams(&state, robot, holdings.chain));
+        for stream in streams.filter(|stream| acknowledged_streams.contains(&stream.key)) {
             stream.ranges.iter().for_each(|range| missing.remove(range.sequences));
         }
         if !missing.is_empty() {

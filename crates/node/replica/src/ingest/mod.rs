@@ -1,6 +1,7 @@
 //! The path from a robot's socket to its acknowledgement.
 
 mod declarations;
+mod disputed_chains;
 mod holes;
 mod imported_records;
 mod pipeline;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::{ChainRange, RobotId, Segment, StoredRecord};
+use cbb_format::{ChainId, ChainRange, RobotId, Segment, StoredRecord};
 use cbb_platform::{EventLoopKind, Permit, WorkClass, get_event_loop_index};
 use cbb_protocol::robot::{NodeMessage, Refusal, describe_unknown_key};
 use cbb_storage::Priority;
@@ -223,7 +223,7 @@ async fn process_batch(
         match context.accept_routine_segment(verdict) {
             Ok(record) => {
                 accepted.push(upload);
-                records.push((record.get_summary().range, record));
+                records.push(((record.get_summary().stream.chain, record.get_summary().range), record));
             }
             // Findings and registrations wait for the control plane, so they must not hold up the batch.
             Err(verdict) => {
@@ -237,8 +237,13 @@ async fn process_batch(
                         let record = context
                             .resolve_verdict(*robot, &upload.bytes, *verdict, Origin::Robot, description)
                             .await?;
+                        // The record of a disputed chain has another chain id than the segment.
+                        let chain = Segment::parse(upload.bytes.clone()).expect("the segment was verified").chain;
                         let (range, result) = (record.get_summary().range, context.save_originals(record).await);
-                        Ok((range, result.map_err(|error| context.create_unavailable_refusal(error.to_string()))?))
+                        Ok((
+                            (chain, range),
+                            result.map_err(|error| context.create_unavailable_refusal(error.to_string()))?,
+                        ))
                     };
                     match resolve.await {
                         Ok(record) => save_uploads(&context, class, vec![upload], vec![record], Instant::now()).await,
@@ -261,20 +266,19 @@ fn release_uploads(context: &Context, class: UploadClass, uploads: Vec<Upload>) 
     }
 }
 
-/// `records` has, for each of `uploads`, the range to acknowledge and the record to save.
+/// `records` has, for each of `uploads`, the chain and range to acknowledge, and the record to save.
 async fn save_uploads(
     context: &Arc<Context>,
     class: UploadClass,
     uploads: Vec<Upload>,
-    records: Vec<(ChainRange, StoredRecord)>,
+    records: Vec<((ChainId, ChainRange), StoredRecord)>,
     started_at: Instant,
 ) {
     let (priority, lane_stats) = match class {
         UploadClass::Live => (Priority::Live, &context.stats.live),
         UploadClass::Prioritized | UploadClass::Backlog => (Priority::Bulk, &context.stats.backlog),
     };
-    let (ranges, records): (Vec<_>, Vec<_>) =
-        records.into_iter().map(|(range, record)| ((record.get_summary().stream.chain, range), record)).unzip();
+    let (ranges, records): (Vec<_>, Vec<_>) = records.into_iter().unzip();
     let mut has_no_quorum = false;
     let answer_upload = |index: usize, outcome: Result<(), WriteError>| {
         has_no_quorum |= matches!(outcome, Err(WriteError::NoQuorum(_)));

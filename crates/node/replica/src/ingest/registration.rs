@@ -15,6 +15,7 @@ use cbb_protocol::robot::{Refusal, describe_unknown_key};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::disputed_chains::find_substitute_stream;
 use super::proposals::{CONTROL_TIMEOUT, Registration};
 use super::verification::{Defect, Origin, Verdict, VerifiedSegment};
 use crate::context::Context;
@@ -32,9 +33,13 @@ pub(super) struct DeferredChains(Mutex<BTreeMap<RobotId, (ChainId, Instant)>>);
 impl DeferredChains {
     /// Whether a segment of the unregistered `stream` should wait, because a live segment can precede the genesis entry.
     fn should_defer(&self, state: &ControlState, stream: StreamKey) -> bool {
+        if find_substitute_stream(state, stream.robot, stream.chain).is_some() {
+            return false;
+        }
         let mut deferred_chains = self.0.lock();
         let (chain, since) = deferred_chains.entry(stream.robot).or_insert((stream.chain, Instant::now()));
-        if state.robots.get_by_chain(chain).is_some() {
+        let is_registered = state.robots.get(stream.robot).is_some_and(|robot| robot.has_chain(*chain));
+        if is_registered || find_substitute_stream(state, stream.robot, *chain).is_some() {
             (*chain, *since) = (stream.chain, Instant::now());
         }
         since.elapsed() < MAX_CHAIN_DEFERRAL
@@ -88,9 +93,12 @@ impl Context {
         }
         let record = match self.accept_routine_segment(verdict).map_err(|verdict| *verdict) {
             Ok(record) => record,
-            Err(Ok(segment)) => {
+            Err(Ok(mut segment)) => {
                 if origin == Origin::Robot {
                     self.admit_upload(&segment)?;
+                }
+                if let Some(owner) = segment.other_claimant {
+                    segment = self.substitute_chain(segment, owner, submitted_by).await?;
                 }
                 self.register_segment(&segment, submitted_by).await?;
                 segment.record
@@ -195,7 +203,7 @@ impl Context {
     }
 
     /// Reports `finding`, or returns the refusal that makes the sender repeat its segment.
-    async fn require_finding(&self, finding: Finding) -> Result<(), Refusal> {
+    pub(super) async fn require_finding(&self, finding: Finding) -> Result<(), Refusal> {
         match self.report_finding(finding).await {
             true => Ok(()),
             false => Err(self.create_unavailable_refusal("the node cannot store a finding on two nodes".to_owned())),

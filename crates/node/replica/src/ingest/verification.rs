@@ -8,11 +8,12 @@ use cbb_control_state::{ControlState, Robot};
 use cbb_crypto::{SignedMessage, verify_batch};
 use cbb_format::system::SystemEvent;
 use cbb_format::{
-    DecodedSegment, FormatError, KeyId, PublicKey, RobotId, Segment, SiteId, StoredRecord, StreamClass, StreamKey,
-    Summary, Timestamp, decode_batch,
+    DecodedSegment, FormatError, KeyId, PublicKey, RobotId, Seal, Segment, SiteId, StoredRecord, StreamClass,
+    StreamKey, Summary, Timestamp, decode_batch,
 };
 use cbb_platform::WorkClass;
 
+use super::disputed_chains::is_enrolment_chain;
 use crate::context::Context;
 
 /// Segments are decoded in groups of about this size, which fit in the L2 cache. A group has two segments
@@ -59,6 +60,8 @@ pub(super) struct VerifiedSegment {
     /// The zones that its entries name and the registry lacks.
     pub new_zones: Vec<(SiteId, String)>,
     pub is_chain_registered: bool,
+    /// The other robot that has registered the chain, possibly by a false claim.
+    pub other_claimant: Option<RobotId>,
 }
 
 pub(super) enum Defect {
@@ -121,7 +124,7 @@ pub(super) fn verify_segments(
                     Ok(()) if !matches!(origin, Origin::Store | Origin::Import) && decoded.has_redaction() => {
                         Err(Defect::invalid("the segment has a redacted payload"))
                     }
-                    Ok(()) => verifier.build_record(*index, robot, segment, decoded),
+                    Ok(()) => verifier.build_record(*index, robot, *origin, segment, decoded),
                     Err(error) => Err(classify_error(robot, segment, &error)),
                 });
                 if segment.get_uncompressed_length() > MAX_RETAINED_BUFFER_BYTES / group.len() {
@@ -184,11 +187,30 @@ impl<'a> Verifier<'a> {
         Ok((robot, segment))
     }
 
-    fn build_record(&mut self, index: usize, robot: &Robot, segment: &Segment, decoded: &DecodedSegment) -> Verdict {
+    fn build_record(
+        &mut self,
+        index: usize,
+        robot: &Robot,
+        origin: Origin,
+        segment: &Segment,
+        decoded: &DecodedSegment,
+    ) -> Verdict {
         let is_chain_registered = robot.chains.iter().any(|chain| chain.id == segment.chain);
         // A chain id is the hash of a genesis entry that names its robot, so that entry overrules another robot's claim.
         let has_genesis = segment.sequences.first == 0;
-        if !is_chain_registered && !has_genesis && self.state.robots.get_by_chain(&segment.chain).is_some() {
+        let is_claim = !is_chain_registered && !has_genesis;
+        let owner = is_claim.then(|| self.state.robots.get_by_chain(&segment.chain)).flatten();
+        let has_valid_keys = || {
+            let is_revoked = |seal: &Seal| robot.get_key(seal.key_id).is_some_and(|key| key.revocation.is_some());
+            !segment.seals.iter().any(is_revoked)
+        };
+        let can_dispute = |owner: &Robot| {
+            matches!(origin, Origin::Robot | Origin::Salvage)
+                && !owner.is_recorder
+                && !is_enrolment_chain(owner, segment.chain)
+                && has_valid_keys()
+        };
+        if owner.is_some_and(|owner| !can_dispute(owner)) {
             return Err(Defect::invalid(format!("chain {} belongs to another robot", segment.chain)));
         }
         let mut introduced_keys = Vec::new();
@@ -241,6 +263,7 @@ impl<'a> Verifier<'a> {
             record: StoredRecord::new(summary, segment, decoded, Some(context.digest_secret)),
             new_keys: introduced_keys.into_iter().filter_map(add_introducer).collect(),
             is_chain_registered,
+            other_claimant: owner.map(|owner| owner.id),
         })
     }
 

@@ -125,9 +125,18 @@ impl Segment {
 
     /// Returns the encoding of the same entries with `seals`, which must be in ascending order.
     pub fn replace_seals(&self, seals: &[Seal]) -> Bytes {
+        self.replace_envelope(self.chain, seals)
+    }
+
+    /// Returns the same entries as a segment of `chain`. It has no seals, because a seal signs its chain id.
+    pub fn replace_chain(&self, chain: ChainId) -> Bytes {
+        self.replace_envelope(chain, &[])
+    }
+
+    fn replace_envelope(&self, chain: ChainId, seals: &[Seal]) -> Bytes {
         let (mut output, mut encoded_seals) = (Vec::with_capacity(self.bytes.len()), Vec::new());
         seals.iter().for_each(|seal| seal.write(&mut encoded_seals));
-        let start = (self.chain, self.sequences.first, self.previous_hash);
+        let start = (chain, self.sequences.first, self.previous_hash);
         write_envelope(start, self.sequences.get_count(), (seals.len(), &encoded_seals), &mut output);
         output.put_slice(&self.bytes[Self::get_envelope_bytes(&self.bytes).len()..]);
         output.into()
