@@ -5,7 +5,7 @@
 A sweep of 2,000 recovery seeds left these seven without a cause. The simulator was built from ca61eb9f with the import's changes, and so
 **without b695e090**. Seeds shift with each commit, so the numbers hold only for that build. We replayed each seed and read its log. For six, we also copied
 the run's bundles out of the process with a debugger, and evaluated them with `verifier/verify_bundle.py` of dca4778a, without its signature checks.
-"Seen" is from a log or a bundle. "Inferred" is from the code. Of the fixes and tests below, only those of 4427 are built. Its test failed without the fix; the seed was not replayed.
+"Seen" is from a log or a bundle. "Inferred" is from the code. A section that says "Built" describes what was built. No seed was replayed, since each commit shifts the seeds.
 
 In all seven, the product is wrong and the check is right.
 
@@ -40,12 +40,24 @@ The fork is reported at 29.540. No bundle has that state.
 **Inferred.** The join is the same. 29.007 is the new branch's beacon and 8.984 the old branch's receipt, and `Timeline::widen` swaps the ends of the empty interval.
 b695e090 handles that contradiction.
 
-**Fix.** In `choose_branch`, start a new branch if the boot is equal and the monotonic time decreases across the hole. In 2335 it goes from 14.199 to 11.704.
-That is not enough after a real reboot, which resets the monotonic clock. The complete fix lets no receipt or beacon cross a hole whose ends no hash links,
-at the cost of wider intervals beside holes. Either changes both verifiers, for version 4 of the bundle.
+**Options.** The stored records equal those of an honest robot whose backlog is partly uploaded, so only a wider interval is sound. None of the rejected options was built.
 
-**Test.** One chain, no cluster. Branch A has entries 21 and 22 of boot 1, received at 12 s. Branch B has entries 2 to 4 of boot 1, with a lower HLC and no anchor,
-recorded at 13 s and received at 13.2 s. Expect the interval of entry 4 to contain 13 s. Repeat it with an anchor in B (7651), and with a lower monotonic time in B.
+| Option | Result |
+|---|---|
+| Start a branch if the monotonic time decreases in one boot | Misses an image that boots with a higher uptime |
+| No bound crosses any unlinked hole of the evidence | A query leaves out the entries between its window and a distant anchor. An offline boot would lose its date, and intervals would depend on the route |
+| No bound crosses a stored hole, in the one timeline | Brackets and the index need ascending bounds. The backlog's receipt would become the `latest` of all live entries, so live windows would be `backlog_pending` until the upload ends |
+| The same, for the listed interval only | Built |
+
+**Built.** The recorder attests `unlinked_sequences`: the holes of all replicas together, and all sequences from a conflict on. Both verifiers date each piece between those breaks by itself,
+and list the smallest interval that contains that result and the joint one. The joint timeline still decides windows, coverage and order, so `widen_contradicting_runs` stays: it keeps
+the events of a contradicted hole in their true windows. The remaining limit is in the fault model.
+
+**Cost.** A piece with an anchor or a seal's estimate loses only the anchor from across the hole. Tombstones keep their hash links, so retention alone makes no break. A piece of a boot without an anchor
+goes from `estimated` to its own receipt until the hole is filled, and for good beside a `gap`. In the test, the upper bound of an event that was uploaded after 10 s moves by those 10 s.
+Such a piece after a hole has no lower bound: an old spool can be salvaged after its image has run. A robot with a break among its loaded entries is dated twice, and is not reduced to excerpts. No time was measured.
+
+**Tests.** The vector `hidden-forks`, with an anchored branch and branches of a higher and a lower uptime, and `history::hidden_forks` for the query, the bundle and the search. Both tests of that module fail without the fix.
 
 ## 4427: a node that has just caught up serves an expired payload
 
@@ -99,9 +111,13 @@ The leaves over entry 24 are 17 to 33 and 24 to 26, and both end in the old bran
 **Inferred.** `add_fork_prefixes` (transparency, `tree_builder.rs`) logs whole records, so no leaf ends at 24. `Run::list` takes the last run that commits to a segment, and `form_runs` the first.
 `check_run` then has no matching leaf for the receipt at 24. `request_relog` compares only sequences, so no export repairs that.
 
-**Fix.** Split a leaf that crosses the start of a fork, with the hash of the last common entry. Also give `Run::list` and `form_runs` the same order. The order alone only moves the failure to forks whose new branch is longer.
+**Rejected.** Splitting the leaf at the fork. That leaf would have no seal, and an exporter cuts a run at the nearest end of a leaf, so its last entries would be unsealed. One order for both
+verifiers only moves the failure to forks whose new branch is longer.
 
-**Test.** In `segments_before_a_fork_get_a_leaf_that_ends_in_no_branch`, fork at 12, inside the record 10 to 14, and expect a leaf that ends at 11. Add a bundle of that shape to the vectors of both verifiers.
+**Built.** In version 4, a segment joins every run that commits to it, and a leaf of any of those runs proves its receipts. The leaf 24 to 26 commits to entry 24, whichever branch follows. No order
+matters, the log needs no new leaf, and forks that are already logged verify. Each verifier keeps its own order for earlier versions, so that it rejects no bundle that it has accepted.
+
+**Tests.** The vectors `forks-inside-segments`, with a shorter, an equal and a longer new branch, and `forks-without-common-leaf`.
 
 ## 3759: retention leaves a hole inside a first leaf
 
@@ -111,9 +127,10 @@ The bundle has those entries, and 26 and 27 are expired. The Python `judge_robot
 **Inferred.** `add_proof_sequences` keeps the headers of the leaves that the log can read, and so not of the lost first leaf. `judge_robot` (evidence, `first_version.rs`) excuses a first leaf whose end
 is missing. Here the end, 34, is present, so the leaf is matched, but proves only 28 to 34. Entries 24 and 25 are neither proven nor excused, for ever.
 
-**Fix.** In both verifiers, treat the part of a matched leaf before a hole like a leaf without its end: `Overlapping` if the robot is incomplete. A forger gains nothing, since omitting the end already gives that verdict.
+**Built.** Both verifiers treat the part of a matched leaf before a hole like a leaf without its end: `Overlapping` if the robot is incomplete. A forger gains nothing, since omitting the end already gives that verdict.
+A covered robot still fails, because the unproven entries could be a forged anchor or pose.
 
-**Test.** A witness states the first leaf 15 to 34. The bundle has 24 to 25 and 28 to 38 with later leaves, and an `expired` defect for 26 to 27. Expect `overlapping`, and still `NotFirst` if the robot is complete.
+**Tests.** The vectors `hole-inside-first-leaf` and `hole-inside-first-leaf-of-covered-robot`.
 
 ## Wrong guesses
 

@@ -319,6 +319,8 @@ class Entry:
     proven_time: Interval = field(default_factory=Interval)
     time_basis: str = "attested"
     is_widened: bool = False
+    own_time: Interval | None = None  # From its piece alone, if its branch has a break.
+    own_time_basis: str | None = None
     is_saved: bool = True
     are_citations_followed: bool = False
     late_delay_ns: int = 0  # How far a declared loss carries a late event back.
@@ -327,10 +329,20 @@ class Entry:
     def get_id(self) -> EntryId:
         return self.chain, self.sequence, self.hash
 
+    def get_delay_ns(self) -> int:
+        return max(self.delay * DELAY_UNIT_NS, self.late_delay_ns)
+
     def get_event_time(self) -> Interval:
         """Return the stated time of the event, which decides its windows."""
-        delay_ns = max(self.delay * DELAY_UNIT_NS, self.late_delay_ns)
-        return Interval(saturate_time(self.time.earliest - delay_ns), self.time.latest)
+        return Interval(saturate_time(self.time.earliest - self.get_delay_ns()), self.time.latest)
+
+    def get_listed_time(self) -> Interval:
+        """Return the bounds on the true time of the event, none of which crosses a break."""
+        own = self.own_time or self.time
+        earliest = saturate_time(min(own.earliest, self.time.earliest) - self.get_delay_ns())
+        return Interval(
+            earliest if self.is_delay_bounded else MIN, max(own.latest, self.time.latest)
+        )
 
     def get_token(self) -> Token:
         return Token(self.chain, self.sequence, self.boot, self.hlc, self.durable_count, self.hash)
@@ -805,6 +817,8 @@ class RobotRecord(JsonObject):
     expired_payloads: list[tuple[Bytes32, U64, U64]] = []
     expired_spans: list[tuple[Bytes32, U64, I64, I64]] = []
     hole_causes: list[Defect] = []
+    unlinked_sequences: list[tuple[Bytes32, U64, U64]] = []
+    returned_ranges: list[tuple[Bytes32, U64, U64]] = []
 
 
 class PresenceRecord(JsonObject):
@@ -936,6 +950,8 @@ def load_robot(state: RobotState, header: Header) -> Robot:
         record = state.presence or PresenceRecord.model_construct(seals=[])
         is_valid = is_valid and (header.version >= 4 or not (record.is_final or record.sources))
         seals, references, holes = record.seals, record.references, record.holes
+    version_4_ranges = state.record.unlinked_sequences + state.record.returned_ranges
+    is_valid = is_valid and (header.version >= 4 or not version_4_ranges)
     require(is_valid, f"robot {state.record.name!r} has the fields of another version")
 
     def verify_standalone_seal(text: str) -> Seal:
@@ -951,25 +967,27 @@ def load_robot(state: RobotState, header: Header) -> Robot:
     return Robot(state, state.record, presence_seals, reference_seals, holes)
 
 
-def read_robot_segment(reader: Reader, record: RobotRecord, fleet: bytes) -> Segment:
+def read_robot_segment(reader: Reader, record: RobotRecord, header: Header) -> Segment:
     try:
         segment = verify_segment(reader.read_blob(), record.keys)
         require(any(chain.id == segment.chain for chain in record.chains), "unregistered chain")
         if segment.entries[0].sequence == 0:
             genesis_fleet, name, key, _ = decode_genesis(segment.entries[0].payload or b"")
-            names = (record.name, re.sub(r"~[0-9a-f]{12}\Z", "", record.name))
-            is_own = genesis_fleet == fleet and name in names and key in record.keys
+            names = {record.name}
+            if header.version >= 4:
+                names.add(re.sub(r"~[0-9a-f]{12}\Z", "", record.name))
+            is_own = genesis_fleet == header.fleet and name in names and key in record.keys
             require(is_own, "cbb.genesis names another fleet, robot or key")
     except VerificationError as error:
         raise VerificationError(f"invalid segment of robot {record.name!r}: {error}") from error
     return segment
 
 
-def read_segment_item(reader: Reader, record: RobotRecord, fleet: bytes) -> Segment:
+def read_segment_item(reader: Reader, record: RobotRecord, header: Header) -> Segment:
     stated_class, is_saved = reader.read_byte(UNSEALED), reader.read_byte(1)
     (received_at,) = reader.read_integers("q")
     deltas = reader.read_list(lambda: (reader.read_varint(), reader.read_zigzag()), 65_536)
-    segment = read_robot_segment(reader, record, fleet)
+    segment = read_robot_segment(reader, record, header)
     first_sequence, last_sequence = segment.entries[0].sequence, segment.entries[-1].sequence
     segment.stated_class = stated_class
     for entry in segment.entries:
@@ -983,10 +1001,10 @@ def read_segment_item(reader: Reader, record: RobotRecord, fleet: bytes) -> Segm
     return segment
 
 
-def read_excerpt_item(reader: Reader, record: RobotRecord, fleet: bytes) -> Entry:
+def read_excerpt_item(reader: Reader, record: RobotRecord, header: Header) -> Entry:
     is_saved, (earliest,) = reader.read_byte(1), reader.read_integers("q")
     time = Interval(earliest, wrap_signed(earliest + reader.read_zigzag()))
-    entries = read_robot_segment(reader, record, fleet).entries
+    entries = read_robot_segment(reader, record, header).entries
     require(len(entries) == 1 and not time.is_empty(), f"invalid excerpt of {record.name!r}")
     entries[0].time, entries[0].entry_class, entries[0].is_saved = time, SEALED, bool(is_saved)
     return entries[0]
@@ -1013,7 +1031,7 @@ def load_parts(registry: Registry, robots: list[Robot], bodies: list[bytes]) -> 
         require(chain in chains, "a part's chain is not in part_receipts")
         (robot, receipts), reader = chains[chain], Reader(body[32:-64])
         while not reader.is_at_end():
-            segment = read_robot_segment(reader, robot.record, registry.header.fleet)
+            segment = read_robot_segment(reader, robot.record, registry.header)
             require(segment.chain == chain, "a part has segments of two chains")
             first, last = segment.entries[0].sequence, segment.entries[-1].sequence
             start, end = (bisect.bisect_left(receipts, (bound,)) for bound in (first, last + 1))
@@ -1034,12 +1052,12 @@ def load_robots(registry: Registry, sections: list[Section]) -> list[Robot]:
     for kind, body in (section for section in sections if section.kind != PART):
         reader = Reader(body if kind == SEGMENTS else decompress_block(body))
         robot = robots[reader.read_varint(len(robots) - 1)]
-        record, fleet = robot.record, registry.header.fleet
+        record, header = robot.record, registry.header
         while not reader.is_at_end():
             if kind == SEGMENTS:
-                robot.segments.append(read_segment_item(reader, record, fleet))
+                robot.segments.append(read_segment_item(reader, record, header))
             else:
-                robot.excerpts.append(read_excerpt_item(reader, record, fleet))
+                robot.excerpts.append(read_excerpt_item(reader, record, header))
         has_both = robot.segments and robot.excerpts
         require(not has_both, f"robot {record.name!r} has both segments and excerpts")
     return robots
@@ -1165,17 +1183,18 @@ class Run:
         return [seal for segment in self.segments for seal in segment.seals if seal.sequence == end]
 
 
-def form_runs(segments: list[Segment]) -> list[Run]:
+def form_runs(segments: list[Segment], version: int) -> list[Run]:
     runs_by_class: dict[int, list[Run]] = defaultdict(list)
     for segment in sorted(segments, key=lambda segment: -segment.entries[-1].sequence):
         runs = runs_by_class[segment.stated_class]
         first, last = segment.entries[0], segment.entries[-1]
-        run = next((run for run in runs if last.get_id() in run.commitments), None)
-        if run is None:
-            runs.append(run := Run())
-        run.segments.append(segment)
-        run.commitments.add((first.chain, first.sequence - 1, first.previous_hash))
-        run.commitments.update(entry.get_id() for entry in segment.entries)
+        successors = [run for run in runs if last.get_id() in run.commitments]
+        if not successors:
+            runs.extend(successors := [Run()])
+        for run in successors if version >= 4 else successors[:1]:
+            run.segments.append(segment)
+            run.commitments.add((first.chain, first.sequence - 1, first.previous_hash))
+            run.commitments.update(entry.get_id() for entry in segment.entries)
     return [run for runs in runs_by_class.values() for run in runs]
 
 
@@ -1239,7 +1258,7 @@ def attach_anchors(robot: Robot, header: Header) -> None:
             receipt = Anchor(entry.monotonic_time, Interval(latest=time), is_proven=True)
             entry.anchors.append(receipt)
     continued = {entry.predecessor for branch in robot.branches for entry in branch.entries[1:]}
-    for run in form_runs(robot.segments):
+    for run in form_runs(robot.segments, header.version):
         last_entry = run.segments[0].entries[-1]
         if run.segments[0].stated_class != UNSEALED and last_entry not in continued:
             for seal in run.get_end_seals():
@@ -1455,8 +1474,15 @@ def widen_contradicting_runs(entries: list[Entry], intervals: list[Interval]) ->
     return widened
 
 
-def assign_times(branch: Branch, robot: Robot, header: Header) -> None:
-    entries, record = branch.ancestors + branch.entries, robot.record
+class EntryTime(NamedTuple):
+    interval: Interval
+    basis: str
+    proven: Interval
+    is_widened: bool
+
+
+def compute_times(entries: list[Entry], robot: Robot, header: Header) -> list[EntryTime]:
+    record = robot.record
     proven_bounds = compute_proven_bounds(entries)
     enrolled_at = record.placements[0].start if record.placements else MIN
     boots = []
@@ -1472,7 +1498,7 @@ def assign_times(branch: Branch, robot: Robot, header: Header) -> None:
         for boot in [boot for pair in conflicts for boot in pair if boot.basis == basis]:
             boot.widen_intervals()
     if header.version > 1:
-        carry_across_boots(boots, find_chain_start(robot, branch.chain, header.version))
+        carry_across_boots(boots, find_chain_start(robot, entries[0].chain, header.version))
 
     intervals = [interval for boot in boots for interval in boot.intervals]
     boot_bases = [boot.basis for boot in boots for _ in boot.entries]
@@ -1491,10 +1517,31 @@ def assign_times(branch: Branch, robot: Robot, header: Header) -> None:
             bases[index] = max(bases[index], bases[following], key=TIME_BASES.index)
     for index in widen_contradicting_runs(entries, intervals) if header.version > 3 else []:
         bases[index] = "proven"
-    for index, entry in enumerate(branch.entries, start=len(branch.ancestors)):
-        entry.time, entry.time_basis = intervals[index], bases[index]
-        entry.proven_time = proven_bounds[entry]
-        entry.is_widened = boot_bases[index] == "proven"
+    return [
+        EntryTime(intervals[i], bases[i], proven_bounds[entry], boot_bases[i] == "proven")
+        for i, entry in enumerate(entries)
+    ]
+
+
+def follows_break(entry: Entry, previous: Entry, record: RobotRecord) -> bool:
+    return entry.predecessor is None and any(
+        chain == entry.chain and first < entry.sequence and previous.sequence < last
+        for chain, first, last in record.unlinked_sequences
+    )
+
+
+def assign_times(branch: Branch, robot: Robot, header: Header) -> None:
+    entries, offset = branch.ancestors + branch.entries, len(branch.ancestors)
+    for entry, time in zip(
+        branch.entries, compute_times(entries, robot, header)[offset:], strict=True
+    ):
+        entry.time, entry.time_basis, entry.proven_time, entry.is_widened = time
+    indexes = range(1, len(entries))
+    if breaks := [i for i in indexes if follows_break(entries[i], entries[i - 1], robot.record)]:
+        pieces = (entries[start:end] for start, end in pairwise([0, *breaks, len(entries)]))
+        times = [time for piece in pieces for time in compute_times(piece, robot, header)]
+        for entry, time in zip(branch.entries, times[offset:], strict=True):
+            entry.own_time, entry.own_time_basis = time.interval, time.basis
 
 
 # ---- Bundle format, 4: coverage and selection ----------------------------------------------------
@@ -1565,6 +1612,16 @@ def clip_spans(spans: Iterable[MissingSpan], windows: list[Interval]) -> list[Mi
     return [span for span in clipped if not span.interval.is_empty()]
 
 
+def has_returned(robot: Robot, defect: Defect, first: int, last: int) -> bool:
+    """Return whether `defect` is a loss of which all sequences from `first` to `last` returned."""
+    first, last = max(first, defect.first_sequence), min(last, defect.last_sequence)
+    has_range = False
+    for chain, low, high in sorted(robot.record.returned_ranges):
+        if chain == defect.chain and low <= first <= high:
+            first, has_range = high + 1, True
+    return defect.reason == "recorder_loss" and has_range and first > last
+
+
 def find_cause(robot: Robot, chain: bytes, first: int, last: int, default: str) -> str:
     """Return the reason why sequences `first` to `last` of `chain` are missing."""
     if not robot.state.is_available:
@@ -1572,7 +1629,10 @@ def find_cause(robot: Robot, chain: bytes, first: int, last: int, default: str) 
     reasons = {
         defect.reason
         for defect in robot.record.defects
-        if defect.chain == chain and defect.first_sequence <= last and first <= defect.last_sequence
+        if defect.chain == chain
+        and defect.first_sequence <= last
+        and first <= defect.last_sequence
+        and not has_returned(robot, defect, first, last)
     }
     if "expired" in reasons and "replicas_unavailable" not in reasons:
         for cause in robot.record.hole_causes:
@@ -3084,25 +3144,39 @@ def get_min_receipt(entry: Entry, leaf: Leaf) -> int:
     return leaf.first_received if is_estimated else leaf.last_received
 
 
-def match_run(robot: Robot, run: Run, leaves: list[Leaf], header: Header) -> Range:
+def list_matching_leaves(run: Run, leaves: list[Leaf]) -> list[Leaf]:
     first_sequence = min(segment.entries[0].sequence for segment in run.segments)
-    last_sequence = run.segments[0].entries[-1].sequence
-    matching = [
+    return [
         leaf
         for leaf in leaves
         if leaf.entry_class == run.segments[0].stated_class
         and leaf.last_sequence >= first_sequence
         and leaf.get_last_id() in run.commitments
     ]
+
+
+def match_run(
+    robot: Robot,
+    run: Run,
+    matching: list[Leaf],
+    leaves_by_segment: dict[int, list[Leaf]],
+    header: Header,
+) -> Range:
+    first_sequence = min(segment.entries[0].sequence for segment in run.segments)
+    last_sequence = run.segments[0].entries[-1].sequence
     run_range = Range(robot.record.name, first_sequence, last_sequence)
     candidates = [leaf for leaf in matching if leaf.last_sequence == last_sequence]
     meeting = [leaf for leaf in candidates if all(map(leaf.binds_seal, run.get_end_seals()))]
     run_range.add_requirement("the last seal", candidates, meeting)
     run_range.is_late |= is_run_late(robot, run, matching, meeting, header)
-    for entry, time in (receipt for segment in run.segments for receipt in segment.get_receipts()):
-        candidates = [c for c in matching if c.first_sequence <= entry.sequence <= c.last_sequence]
-        meeting = [leaf for leaf in candidates if get_min_receipt(entry, leaf) <= time]
-        run_range.add_requirement("a receipt", candidates, meeting)
+    for segment in run.segments:
+        leaves = leaves_by_segment[id(segment)]
+        for entry, time in segment.get_receipts():
+            candidates = [
+                c for c in leaves if c.first_sequence <= entry.sequence <= c.last_sequence
+            ]
+            meeting = [leaf for leaf in candidates if get_min_receipt(entry, leaf) <= time]
+            run_range.add_requirement("a receipt", candidates, meeting)
     return run_range
 
 
@@ -3115,8 +3189,14 @@ def match_ranges(robot: Robot, leaves: list[Leaf], header: Header) -> Iterator[R
         seal_range.add_requirement("the seal", candidates, meeting)
         seal_range.is_late |= not is_witnessed_by(meeting, header.selection.end)
         yield seal_range
-    for run in form_runs(robot.segments) if robot.is_accountable else []:
-        yield match_run(robot, run, leaves, header)
+    runs = form_runs(robot.segments, header.version) if robot.is_accountable else []
+    matches = [(run, list_matching_leaves(run, leaves)) for run in runs]
+    leaves_by_segment: dict[int, list[Leaf]] = defaultdict(list)
+    for run, matching in matches:
+        for segment in run.segments:
+            leaves_by_segment[id(segment)] += matching
+    for run, matching in matches:
+        yield match_run(robot, run, matching, leaves_by_segment, header)
 
 
 def are_inside(windows: list[Interval], outer_windows: list[Interval]) -> bool:
@@ -3253,7 +3333,7 @@ def judge_stream(robot: Robot, runs: list[Run], leaves: list[FirstLeaf], header:
     if not unproven:
         return max(judge_leaf(first, header) for first in matched)
     for first in leaves:
-        if first.leaf.last_sequence not in offsets:
+        if first.leaf.last_sequence not in offsets or first in matched:
             unproven -= set(list_sequences(first))
     return OVERLAPPING if not unproven and robot.missing_spans else judge_fork(robot, chain)
 
@@ -3309,7 +3389,7 @@ def check_first_version(
     status, count = FirstVersion(), min(len(views), policy.witness_threshold)
     message = f"is not confirmed as the first version that was logged, by {count} trusted witnesses"
     for robot in robots if count else []:
-        runs = form_runs(robot.segments) if robot.is_accountable else []
+        runs = form_runs(robot.segments, header.version) if robot.is_accountable else []
         if runs or robot.get_standalone_seals():
             verdict = sorted(judge_robot(robot, runs, view, header) for view in views)[count - 1]
             require(verdict != UNCONFIRMED, f"the history of robot {robot.record.name!r} {message}")
@@ -3416,9 +3496,9 @@ def describe_event(report: Report, robot_name: str, entry: Entry) -> dict[str, o
         "zone": entry.zone,
         "class": ("sealed", "after_revocation", "unsealed")[report.get_class(robot_name, entry)],
         "context": is_context,
-        "earliest": entry.get_event_time().earliest if entry.is_delay_bounded else MIN,
-        "latest": entry.time.latest,
-        "time_basis": entry.time_basis,
+        "earliest": entry.get_listed_time().earliest,
+        "latest": entry.get_listed_time().latest,
+        "time_basis": entry.own_time_basis or entry.time_basis,
         "cited_hashes": [citation.token.hash.hex() for citation in entry.citations],
         "payload_base64": None if payload is None else base64.b64encode(payload).decode(),
     }

@@ -30,6 +30,12 @@ impl Interval {
         Self::new(self.earliest.max(other.earliest), self.latest.min(other.latest))
     }
 
+    /// Returns the smallest interval that contains both.
+    #[must_use]
+    pub fn enclose(self, other: Self) -> Self {
+        Self::new(self.earliest.min(other.earliest), self.latest.max(other.latest))
+    }
+
     /// Returns whether the bounds contradict each other.
     pub fn is_empty(self) -> bool {
         self.earliest > self.latest

@@ -38,7 +38,10 @@ pub(crate) struct Branch {
     pub parent: Option<Position>,
     pub entries: SpillVec<ChainEntry>,
     pub locations: SpillVec<Location>,
+    /// Assumes that the entries are one history, and so ascends. It decides windows, coverage and order.
     pub timeline: Timeline,
+    /// For each entry, bounds that also hold if the two sides of a break are branches of a fork. Empty without a break.
+    pub independent_times: SpillVec<EntryTime>,
     /// The index and the delay of each entry whose own `delay` does not bound its event, in ascending order.
     late_events: Vec<(usize, EventDelay)>,
     /// The sequence and the index of the first entry after each hole. Searching this short list
@@ -85,10 +88,11 @@ impl Branch {
         self.timeline.times[index].add_delay(EventDelay { is_bounded: true, ..self.get_event_delay(index) })
     }
 
-    /// Like [`Self::get_event_time`], and without a lower bound if the event can be earlier than stated.
+    /// Like [`Self::get_event_time`], without a bound from across a break, and without a lower bound if the event can be
+    /// earlier than stated.
     #[inline]
     pub fn get_bounded_event_time(&self, index: usize) -> EntryTime {
-        self.timeline.times[index].add_delay(self.get_event_delay(index))
+        self.independent_times.get(index).unwrap_or(&self.timeline.times[index]).add_delay(self.get_event_delay(index))
     }
 
     fn find_late_events(&mut self) {
@@ -272,6 +276,7 @@ impl Linker<'_> {
             entries: SpillVec::with_capacity(capacity),
             locations: SpillVec::with_capacity(capacity),
             timeline: Timeline::default(),
+            independent_times: SpillVec::new(),
             late_events: Vec::new(),
             run_starts: Vec::new(),
         });

@@ -330,7 +330,7 @@ impl Assessor<'_> {
                 records.map(|it| Defect { reason: it.reason, sequences: it.first_sequence..=it.last_sequence }),
             )
         };
-        let mut defects = select_defects(&record.defects);
+        let mut defects = select_defects(&record.list_current_defects());
         let loaded_fork = chain.and_then(|chain| self.robot.find_fork(chain.id));
         defects.extend(loaded_fork.map(|sequence| Defect { reason: Reason::Fork, sequences: sequence..=sequence }));
         let expired_payloads = if self.header.version < BundleVersion::V3 {

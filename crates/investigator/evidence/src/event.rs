@@ -142,7 +142,7 @@ impl<'a> Event<'a> {
     }
 
     /// The bounds that decide the event's windows and sites. They are [`Event::interval`], unless the event was late
-    /// and no loaded entry states by how much.
+    /// and no loaded entry states by how much, or these bounds rest on an entry across a break in the stored chain.
     pub fn stated_interval(&self) -> Interval {
         self.branch.get_event_time(self.id.index as usize).interval
     }
@@ -159,7 +159,7 @@ impl<'a> Event<'a> {
 
     /// What [`Event::interval`] depends on.
     pub fn time_basis(&self) -> TimeBasis {
-        self.branch.timeline.times[self.id.index as usize].basis
+        self.branch.get_bounded_event_time(self.id.index as usize).basis
     }
 
     /// Whether the answer lists the entry, as a result or as context.

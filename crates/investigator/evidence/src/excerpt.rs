@@ -65,7 +65,9 @@ impl DecodedRobot {
     }
 
     fn can_be_excerpted(&self, header: &EvidenceHeader) -> bool {
-        self.gives_only_context(header) && matches!(&self.branches[..], [trunk] if trunk.class == StreamClass::Sealed)
+        // An excerpt has one interval, and an entry beside a break has two.
+        self.gives_only_context(header)
+            && matches!(&self.branches[..], [trunk] if trunk.class == StreamClass::Sealed && trunk.independent_times.is_empty())
     }
 
     /// Returns whether no claim of the answer depends on the robot's segments.

@@ -100,9 +100,39 @@ pub struct RobotRecord {
     /// As [`cbb_causality::ChainStatus::hole_causes`], for all chains.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hole_causes: Vec<DefectRecord>,
+    /// The ranges of each chain across which the recorder holds no single hash-linked history. From version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unlinked_sequences: Vec<(ChainId, u64, u64)>,
+    /// The ranges of each chain that a `RecorderLoss` defect names, and that the replicas hold again in any class. From version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub returned_ranges: Vec<(ChainId, u64, u64)>,
 }
 
 impl RobotRecord {
+    /// Returns the defects, without the parts of each `RecorderLoss` that are in `returned_ranges`.
+    pub(crate) fn list_current_defects(&self) -> Vec<DefectRecord> {
+        let mut defects = self.defects.clone();
+        for &(chain, first, last) in &self.returned_ranges {
+            let has_returned = |defect: &mut DefectRecord| {
+                (defect.chain, defect.reason) == (chain, Reason::RecorderLoss)
+                    && defect.first_sequence.max(first) <= defect.last_sequence.min(last)
+            };
+            for defect in Vec::from_iter(defects.extract_if(.., has_returned)) {
+                defects.extend(
+                    (defect.first_sequence < first).then(|| DefectRecord { last_sequence: first - 1, ..defect }),
+                );
+                defects
+                    .extend((last < defect.last_sequence).then(|| DefectRecord { first_sequence: last + 1, ..defect }));
+            }
+        }
+        defects
+    }
+
+    /// Returns whether the unloaded entries between the sequences `before` and `after` of `chain` can hide a fork.
+    pub(crate) fn has_break_between(&self, chain: ChainId, before: u64, after: u64) -> bool {
+        self.unlinked_sequences.iter().any(|&(id, first, last)| id == chain && first < after && before < last)
+    }
+
     /// Returns whether a defect of `chain` with `reason` overlaps `sequences`.
     pub(crate) fn has_defect(&self, chain: ChainId, reason: Reason, sequences: std::ops::RangeInclusive<u64>) -> bool {
         self.defects.iter().any(|defect| {

@@ -86,6 +86,8 @@ impl RobotRecord {
             expired_payloads: Vec::new(),
             expired_spans: Vec::new(),
             hole_causes: Vec::new(),
+            unlinked_sequences: Vec::new(),
+            returned_ranges: Vec::new(),
             fixed_locations: state.get_fixed_locations(robot.id).to_vec(),
             defects: state
                 .findings

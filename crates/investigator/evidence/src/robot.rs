@@ -34,6 +34,8 @@ pub struct DecodedRobot {
     pub(crate) skipped: Vec<(ChainId, SkippedEntries)>,
     /// `Some` if [`Self::trim_to_scope`] has removed a stream.
     pub(crate) untrimmed: Option<std::sync::Arc<crate::bundle::scope_trimming::UntrimmedRobot>>,
+    /// The rules by which the segments were linked.
+    pub(crate) version: BundleVersion,
     options: DecodeOptions,
     clock_error_bound_ns: i64,
 }
@@ -134,6 +136,7 @@ impl DecodedRobot {
             streamed: None,
             skipped: Vec::new(),
             untrimmed: None,
+            version: header.version,
             options,
             clock_error_bound_ns: 0,
         };
@@ -164,6 +167,14 @@ impl DecodedRobot {
         defects.retain(|defect| !self.record.defects.contains(defect));
         self.record.defects.extend(&defects);
         !defects.is_empty()
+    }
+
+    /// Adds to [`RobotRecord::unlinked_sequences`], like [`Self::add_defects`].
+    pub fn add_unlinked_sequences(&mut self, ranges: &[(ChainId, u64, u64)]) -> bool {
+        let all_ranges = std::collections::BTreeSet::from_iter(self.record.unlinked_sequences.iter().chain(ranges));
+        let has_new_range = all_ranges.len() > self.record.unlinked_sequences.len();
+        self.record.unlinked_sequences = all_ranges.into_iter().copied().collect();
+        has_new_range
     }
 
     /// States which entries of the selection have no payload, for a recorder: only retention removes one from its records.

@@ -187,6 +187,13 @@ impl SegmentDecoder<'_> {
         }
     }
 
+    /// Returns whether a genesis entry of this robot may have `name`. From version 4, that of `cart~0123456789ab` may have `cart`.
+    fn is_own_name(&self, name: &str) -> bool {
+        name == self.record.name
+            || (self.header.version >= crate::BundleVersion::V4
+                && name == cbb_format::get_genesis_name(&self.record.name))
+    }
+
     /// Checks genesis entries, and keeps the anchors whose beacon is authentic.
     fn read_system_entries(&self, batch: &mut [LoadedSegment]) -> Result<(), EvidenceError> {
         let mut candidates = Vec::new();
@@ -195,8 +202,7 @@ impl SegmentDecoder<'_> {
                 match event {
                     SystemEvent::Genesis(genesis)
                         if genesis.fleet != self.header.fleet
-                            || ![&*self.record.name, cbb_format::get_genesis_name(&self.record.name)]
-                                .contains(&&*genesis.robot)
+                            || !self.is_own_name(&genesis.robot)
                             || !self.record.keys.contains(&genesis.public_key) =>
                     {
                         return Err(EvidenceError::WrongGenesis {

@@ -1,6 +1,6 @@
 //! Collects the time anchors of each branch and derives the bounds of its entries.
 
-use cbb_causality::{Anchor, ClockPolicy, Timeline, estimate_times};
+use cbb_causality::{Anchor, ChainEntry, ClockPolicy, EntryTime, Timeline};
 use cbb_format::StreamClass;
 use cbb_format::system::SystemEvent;
 use cbb_spill::SpillVec;
@@ -20,15 +20,53 @@ impl DecodedRobot {
         for index in indexes {
             let branch = &self.branches[index];
             policy.chain_start = self.get_chain_start(header, branch.chain);
-            self.branches[index].timeline = match branch.parent {
-                None => {
-                    let skipped = self.skipped.iter().filter(|(chain, _)| *chain == branch.chain);
-                    estimate_times_across(&branch.entries, &anchors[index], skipped.map(|(_, it)| it), &policy)
-                }
-                Some(_) => estimate_with_ancestors(&self.branches, &anchors, index, &policy),
+            let path = branch.parent.map(|_| prepend_ancestors(&self.branches, &anchors, index));
+            let (entries, anchors) =
+                path.as_ref().map_or((&branch.entries, &anchors[index]), |path| (&path.0, &path.1));
+            let estimate = |entries: &[ChainEntry], anchors: &[Anchor]| {
+                let skipped =
+                    self.skipped.iter().filter(|(chain, _)| *chain == branch.chain && branch.parent.is_none());
+                estimate_times_across(entries, anchors, skipped.map(|(_, skipped)| skipped), &policy)
             };
+            let breaks = Vec::from_iter((1..entries.len()).filter(|&index| {
+                let (previous, entry) = (&entries[index - 1], &entries[index]);
+                !entry.is_linked && self.record.has_break_between(branch.chain, previous.sequence, entry.sequence)
+            }));
+            let mut timeline = estimate(entries, anchors);
+            let mut independent_times = estimate_pieces(entries, anchors, &breaks, &timeline.times, estimate);
+            let ancestor_count = entries.len() - branch.entries.len();
+            independent_times.drain(..if breaks.is_empty() { 0 } else { ancestor_count });
+            remove_ancestors(&mut timeline, ancestor_count);
+            (self.branches[index].timeline, self.branches[index].independent_times) = (timeline, independent_times);
         }
     }
+}
+
+/// Splits `entries` before each index of `breaks`, and widens `joint_times` to the bounds that `estimate` gives each piece alone.
+/// Returns no times if there is no break.
+///
+/// For example, a robot boots from an old image, and records entries 2 to 4 of a chain whose entries 2 to 20 are lost. The receipt
+/// of the old entry 21 precedes those events, although the hashes and the clocks equal those of a partly uploaded backlog.
+fn estimate_pieces(
+    entries: &[ChainEntry],
+    anchors: &[Anchor],
+    breaks: &[usize],
+    joint_times: &[EntryTime],
+    estimate: impl Fn(&[ChainEntry], &[Anchor]) -> Timeline,
+) -> SpillVec<EntryTime> {
+    let (mut times, mut start) = (SpillVec::new(), 0);
+    for &end in breaks.iter().chain((!breaks.is_empty()).then_some(&entries.len())) {
+        let [first, last] = [start, end].map(|index| anchors.partition_point(|anchor| anchor.index < index));
+        let own_anchors = anchors[first..last].iter().map(|anchor| Anchor { index: anchor.index - start, ..*anchor });
+        let own_times = estimate(&entries[start..end], &SpillVec::from_iter(own_anchors)).times;
+        times.extend(own_times.iter().zip(&joint_times[start..end]).map(|(own, joint)| EntryTime {
+            interval: own.interval.enclose(joint.interval),
+            proven: own.proven.enclose(joint.proven),
+            basis: own.basis,
+        }));
+        start = end;
+    }
+    times
 }
 
 /// Returns the anchors of each branch, sorted by index.
@@ -81,15 +119,13 @@ fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment], policy: &Clo
     anchors
 }
 
-/// Estimates a branch together with the entries that precede it in other branches.
-fn estimate_with_ancestors(
+/// Returns the entries and anchors of a branch, after those that precede it in other branches.
+fn prepend_ancestors(
     branches: &[Branch],
     anchors: &[SpillVec<Anchor>],
     branch_index: usize,
-    policy: &ClockPolicy,
-) -> Timeline {
-    let own_count = branches[branch_index].entries.len();
-    let last = Position { branch: branch_index, index: own_count - 1 };
+) -> (SpillVec<ChainEntry>, SpillVec<Anchor>) {
+    let last = Position { branch: branch_index, index: branches[branch_index].entries.len() - 1 };
     let ends: Vec<Position> = std::iter::successors(Some(last), |end| branches[end.branch].parent).collect();
     let (mut path_entries, mut path_anchors) = (SpillVec::new(), SpillVec::new());
     for end in ends.into_iter().rev() {
@@ -98,12 +134,14 @@ fn estimate_with_ancestors(
         let included = anchors[end.branch].iter().take_while(|anchor| anchor.index <= end.index);
         path_anchors.extend(included.map(|anchor| Anchor { index: anchor.index + offset, ..*anchor }));
     }
-    let mut timeline = estimate_times(&path_entries, &path_anchors, policy);
-    let offset = path_entries.len() - own_count;
+    (path_entries, path_anchors)
+}
+
+/// Removes the first `offset` entries from `timeline`.
+fn remove_ancestors(timeline: &mut Timeline, offset: usize) {
     timeline.times.drain(..offset);
     timeline.anomalies.retain(|anomaly| anomaly.indexes.end > offset);
     for anomaly in &mut timeline.anomalies {
         anomaly.indexes = anomaly.indexes.start.saturating_sub(offset)..anomaly.indexes.end - offset;
     }
-    timeline
 }

@@ -302,6 +302,11 @@ impl<'a> Loader<'a> {
             Omissions::from_unreadable(&fetched.unreadable).add_to_evidence(&mut evidence);
             let has_new_defect =
                 loaded.as_mut().is_some_and(|robot| robot.add_defects([&defects[..], &fetched.unreadable].concat()));
+            // Seals that stand for a robot's entries give no interval.
+            let unlinked = if plan.presence.is_none() { plan.unlinked_sequences } else { Vec::new() };
+            let has_new_defect =
+                has_new_defect | loaded.as_mut().is_some_and(|robot| robot.add_unlinked_sequences(&unlinked));
+            evidence.record.unlinked_sequences = Vec::from_iter(BTreeSet::from_iter(unlinked));
             evidence.record.defects.extend(defects);
             evidence.is_available = fetched.is_confirmed;
             let flags = [fetched.is_available, fetched.has_expired_payloads];

@@ -41,6 +41,8 @@ pub(crate) struct RobotPlan {
     pub(crate) omissions: Omissions,
     /// The saved entries of each chain that a type filter makes unnecessary.
     pub(crate) skipped: Vec<(ChainId, SkippedEntries)>,
+    /// As [`cbb_evidence::RobotRecord::unlinked_sequences`].
+    pub(crate) unlinked_sequences: Vec<(ChainId, u64, u64)>,
 }
 
 /// What the index lookups of one robot left out, because of a limit or because it is missing.
@@ -152,6 +154,19 @@ pub(crate) fn describe_unreadable(chain: ChainId, range: SequenceRange) -> Defec
     DefectRecord { chain, reason: Reason::ReplicasUnavailable, first_sequence: range.first, last_sequence: range.last }
 }
 
+/// Returns the holes between the held entries of each chain of `streams`, and the sequences from its first conflict on.
+fn list_unlinked_sequences(streams: &[(StreamKey, &mut StreamViews)]) -> Vec<(ChainId, u64, u64)> {
+    let (mut held, mut unlinked) = (BTreeMap::<ChainId, SequenceSet>::new(), Vec::new());
+    for (stream, views) in streams {
+        views.list_held_sequences().for_each(|range| held.entry(stream.chain).or_default().insert(range));
+        unlinked.extend(views.find_first_conflict().map(|first| (stream.chain, first, u64::MAX)));
+    }
+    for (&chain, sequences) in &held {
+        unlinked.extend(sequences.get_ranges().windows(2).map(|pair| (chain, pair[0].last + 1, pair[1].first - 1)));
+    }
+    unlinked
+}
+
 impl RobotPlan {
     /// Creates a plan that reads nothing.
     pub(crate) fn new(robot: Arc<Robot>, is_available: bool) -> Self {
@@ -172,6 +187,7 @@ impl RobotPlan {
             spans_window: false,
             omissions: Omissions::default(),
             skipped: Vec::new(),
+            unlinked_sequences: Vec::new(),
         }
     }
 
@@ -210,6 +226,7 @@ impl RobotPlan {
             plan.has_subjects |= views.iter_searches().any(|search| search.has_subjects);
             plan.payload_bytes += views.iter_searches().map(|search| search.payload_bytes).max().unwrap_or(0);
         }
+        plan.unlinked_sequences = list_unlinked_sequences(streams);
         // What the replies can lack is older than the window, so it is no part of an unbroken run across it.
         plan.is_window_confirmed = plan.robot.chains.len() == 1
             && matches!(streams, [(_, views)] if views.is_complete_since_window
@@ -224,6 +241,7 @@ impl RobotPlan {
         self.portions.extend(later.portions);
         self.saved_sequences.extend(later.saved_sequences);
         self.replica_sets.extend(later.replica_sets);
+        self.unlinked_sequences.extend(later.unlinked_sequences);
         self.omissions.undated.extend(later.omissions.undated);
         self.omissions.last_retained.extend(later.omissions.last_retained);
         self.omissions.discontinuities.extend(later.omissions.discontinuities);

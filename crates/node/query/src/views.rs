@@ -86,6 +86,20 @@ impl StreamViews {
         self.iter_lookups().flat_map(|view| &view.ranges).map(|range| range.sequences.last + 1).max().unwrap_or(0)
     }
 
+    /// Returns the sequences that any replica holds.
+    pub(crate) fn list_held_sequences(&self) -> impl Iterator<Item = SequenceRange> {
+        self.views.iter().flat_map(|(_, view)| &view.ranges).map(|range| range.sequences)
+    }
+
+    /// Returns a sequence from which the held entries can be of several branches. An entry of a fork can follow it
+    /// without a hole in the held sequences.
+    pub(crate) fn find_first_conflict(&self) -> Option<u64> {
+        let pairs = self.views.iter().flat_map(|(_, view)| view.ranges.windows(2));
+        let conflicts = pairs.filter(|pair| pair[1].sequences.first <= pair[0].sequences.last + 1);
+        let first_sequence = conflicts.map(|pair| pair[1].sequences.first).min();
+        first_sequence.or((!self.is_same_branch).then_some(0))
+    }
+
     /// Returns whether a replica holds one unbroken run from before the window to after it, without an omitted entry.
     pub(crate) fn spans_window(&self) -> bool {
         self.iter_searches()

@@ -7,6 +7,7 @@ mod delayed_events;
 mod diverged_follower;
 mod faulty_proxy;
 mod formats;
+mod hidden_forks;
 mod holds;
 mod identity;
 mod losses;

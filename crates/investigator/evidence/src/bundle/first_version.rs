@@ -143,11 +143,12 @@ fn judge_robot(header: &EvidenceHeader, robot: &DecodedRobot, runs: &[Run<'_>], 
                     .for_each(|range| unproven.remove(range));
             }
             if unproven.is_empty() {
-                return matched.into_iter().map(judge_leaf).max().unwrap_or(Verdict::Unconfirmed);
+                return matched.iter().copied().map(judge_leaf).max().unwrap_or(Verdict::Unconfirmed);
             }
-            // Retention or a restore can take the end of a leaf, without which the leaf proves nothing.
+            // Retention or a restore can take the end of a leaf, or entries inside it. The leaf then proves nothing about
+            // the entries before that hole. A forger gains nothing by an inner hole, since omitting the end has the same verdict.
             let cut_leaves = unmatched.into_iter().filter(|first| !held.contains(first.leaf.last_sequence));
-            cut_leaves.flat_map(iter_ranges).for_each(|range| unproven.remove(range));
+            cut_leaves.chain(matched).flat_map(iter_ranges).for_each(|range| unproven.remove(range));
             match unproven.is_empty() && robot.is_incomplete() {
                 true => Verdict::Overlapping,
                 false => judge_fork(runs[0].chain),

@@ -184,7 +184,7 @@ impl DecodedRobot {
     /// Returns whether a receipt was earlier than `leaves` allow.
     fn raise_receipts(&mut self, leaves: &[RangeLeaf]) -> bool {
         let (mut changes, runs) = (Vec::new(), Run::list(self));
-        // The segments before a fork can join the run of another branch in the bundle, which orders them differently.
+        // A leaf of any branch can prove a receipt of the segments before a fork.
         for stream_runs in runs.chunk_by(|left, right| (left.chain, left.class) == (right.chain, right.class)) {
             let is_matched = |leaf: &&RangeLeaf| {
                 stream_runs.iter().any(|run| run.sequences.contains(leaf.last_sequence) && run.is_matched_by(leaf))

@@ -11,7 +11,7 @@ use super::deadline::{is_run_late, is_witnessed_by};
 use crate::chain::{Branch, Position, find_entry};
 use crate::segment::LoadedSegment;
 use crate::summary::serialize_optional_time;
-use crate::{Answer, DecodedRobot, EvidenceHeader, Reason, TimeBasis, VerifyError};
+use crate::{Answer, BundleVersion, DecodedRobot, EvidenceHeader, Reason, TimeBasis, VerifyError};
 
 /// When a run of hash-linked entries, or one presence seal, entered the transparency log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -140,6 +140,7 @@ pub(super) struct Run<'a> {
 
 impl<'a> Run<'a> {
     /// Groups the segments of `robot` so that the last hash of each run commits to all of the run's entries.
+    /// From version 4, a segment before a fork is in the run of each branch.
     pub fn list(robot: &'a DecodedRobot) -> Vec<Self> {
         let segments = &robot.segments;
         let mut indexes: Vec<usize> = (0..segments.len()).collect();
@@ -151,15 +152,18 @@ impl<'a> Run<'a> {
             let LoadedSegment { segment, decoded, class, .. } = &segments[index];
             let last_hash = segment.get_sealed_range().unwrap_or_else(|| decoded.get_range()).last_hash;
             let same_stream = runs.iter_mut().rev().take_while(|run| (run.chain, run.class) == (segment.chain, *class));
-            let mut successors = same_stream.filter(|run| run.sequences.first <= segment.sequences.last + 1);
-            match successors
-                .find(|run| run.iter().rev().any(|later| later.commits_to(segment.sequences.last, last_hash)))
-            {
-                Some(run) => {
-                    run.sequences.first = run.sequences.first.min(segment.sequences.first);
-                    run.indexes.push(index);
-                }
-                None => runs.push(Self {
+            let successors = same_stream.filter(|run| {
+                run.sequences.first <= segment.sequences.last + 1
+                    && run.iter().rev().any(|later| later.commits_to(segment.sequences.last, last_hash))
+            });
+            let mut has_successor = false;
+            for run in successors.take(if robot.version >= BundleVersion::V4 { usize::MAX } else { 1 }) {
+                run.sequences.first = run.sequences.first.min(segment.sequences.first);
+                run.indexes.push(index);
+                has_successor = true;
+            }
+            if !has_successor {
+                runs.push(Self {
                     chain: segment.chain,
                     class: *class,
                     sequences: segment.sequences,
@@ -169,7 +173,7 @@ impl<'a> Run<'a> {
                         .get_streamed()
                         .filter(|it| it.stream.chain == segment.chain)
                         .map(|it| &it.sequences),
-                }),
+                });
             }
         }
         runs.iter_mut().for_each(|run| run.indexes.reverse());
@@ -190,6 +194,14 @@ impl<'a> Run<'a> {
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &'a LoadedSegment> {
         self.indexes.iter().map(|&index| &self.all_segments[index])
+    }
+
+    /// Returns whether the run has the robot's segment at `segment_index`.
+    fn has_segment(&self, segment_index: usize) -> bool {
+        let get_last = |index: usize| self.all_segments[index].segment.sequences.last;
+        let start = self.indexes.partition_point(|&index| get_last(index) < get_last(segment_index));
+        let mut indexes = self.indexes[start..].iter().take_while(|&&index| get_last(index) == get_last(segment_index));
+        indexes.any(|&index| index == segment_index)
     }
 
     /// Returns the seals on the last entry.
@@ -236,8 +248,9 @@ pub(super) fn check_ranges(answer: &Answer, logged: &[LoggedRange]) -> Result<Ve
             statuses.push(status);
         }
         if robot.is_accountable(&answer.header) {
-            for run in Run::list(robot) {
-                statuses.push(check_run(&answer.header, robot, &run, &logged)?);
+            let runs = Vec::from_iter(Run::list(robot).into_iter().map(|run| LoggedRun::new(run, &logged)));
+            for run in &runs {
+                statuses.push(check_run(&answer.header, robot, run, &runs)?);
             }
         }
     }
@@ -326,24 +339,48 @@ fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError>
     Ok(())
 }
 
+/// A run with the leaves that match it.
+struct LoggedRun<'a> {
+    run: Run<'a>,
+    matched: Vec<&'a LoggedRange>,
+    leaf_index: LeafIndex,
+}
+
+impl<'a> LoggedRun<'a> {
+    fn new(run: Run<'a>, logged: &[&'a LoggedRange]) -> Self {
+        let matched = Vec::from_iter(logged.iter().copied().filter(|range| run.is_matched_by(&range.leaf)));
+        let leaf_index = LeafIndex::new(matched.iter().map(|range| &range.leaf));
+        Self { run, matched, leaf_index }
+    }
+
+    fn find_leaves(&self, sequence: u64) -> impl Iterator<Item = &'a LoggedRange> {
+        self.leaf_index.find_leaves(sequence).map(|index| self.matched[index])
+    }
+}
+
 fn check_run(
     header: &EvidenceHeader,
     robot: &DecodedRobot,
-    run: &Run<'_>,
-    logged: &[&LoggedRange],
+    logged_run: &LoggedRun<'_>,
+    all_runs: &[LoggedRun<'_>],
 ) -> Result<RangeStatus, VerifyError> {
-    let matched: Vec<&LoggedRange> = logged.iter().filter(|range| run.is_matched_by(&range.leaf)).copied().collect();
+    let LoggedRun { run, matched, .. } = logged_run;
     let mut at_end: Vec<_> =
         matched.iter().filter(|range| range.leaf.last_sequence == run.sequences.last).copied().collect();
-    let (mut groups, leaf_index) = (Vec::new(), LeafIndex::new(matched.iter().map(|range| &range.leaf)));
     for seal in run.list_end_seals() {
         at_end = select_by_seal(robot, at_end, seal)?;
     }
-    for loaded in run.iter() {
+    let overlaps_run = |other: &&LoggedRun<'_>| {
+        other.run.chain == run.chain && other.run.sequences.intersect(&run.sequences).is_some()
+    };
+    let (mut groups, overlapping_runs) = (Vec::new(), Vec::from_iter(all_runs.iter().filter(overlaps_run)));
+    for (&segment_index, loaded) in run.indexes.iter().zip(run.iter()) {
         for receipt in &loaded.receipts {
-            let covering = || leaf_index.find_leaves(receipt.sequence).map(|index| &matched[index]);
+            // A leaf that crosses a fork ends in one branch, and also proves the common entries for the others.
+            let owners = || overlapping_runs.iter().filter(|other| other.run.has_segment(segment_index));
+            let covering = || owners().flat_map(|owner| owner.find_leaves(receipt.sequence));
             let is_allowed = |leaf| get_min_receipt(robot, loaded, receipt.sequence, leaf) <= receipt.received_at;
-            let agreeing: Vec<_> = covering().filter(|range| is_allowed(&range.leaf)).copied().collect();
+            let agreeing: Vec<_> = covering().filter(|range| is_allowed(&range.leaf)).collect();
             if agreeing.is_empty() && covering().next().is_some() {
                 let (sequence, name) = (receipt.sequence, &robot.record.name);
                 return Err(VerifyError::LogMismatch(format!(
@@ -358,12 +395,12 @@ fn check_run(
     for receipt in
         robot.iter_streamed_receipts().filter(|it| run.streamed.is_some() && run.sequences.contains(it.sequence))
     {
-        groups.push(leaf_index.find_leaves(receipt.sequence).map(|index| matched[index]).collect());
+        groups.push(logged_run.find_leaves(receipt.sequence).collect());
     }
     groups.dedup();
     let parts = groups.iter().map(|group| create_status(robot, run.chain, run.sequences, group));
     let status = parts.fold(create_status(robot, run.chain, run.sequences, &at_end), RangeStatus::require);
-    Ok(RangeStatus { is_late: status.is_late || is_run_late(header, robot, run, &matched, &at_end), ..status })
+    Ok(RangeStatus { is_late: status.is_late || is_run_late(header, robot, run, matched, &at_end), ..status })
 }
 
 /// Keeps the `ranges`, which all end at the entry of `seal`, that were logged with that very seal.

@@ -125,6 +125,11 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
         }
         _ => return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version")),
     };
+    if header.version < BundleVersion::V4
+        && !(record.unlinked_sequences.is_empty() && record.returned_ranges.is_empty())
+    {
+        return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version"));
+    }
     let chain = record.chains.first().map(|chain| chain.id).unwrap_or_default();
     let decode_seal = |text: &String| {
         let bytes = STANDARD.decode(text).map_err(|error| FormatError::malformed("a presence seal", error))?;

@@ -203,6 +203,37 @@ impl Suite {
         self.add(title, Ok(&["first_version", "overlapping"]), self.log_again(&forked));
     }
 
+    fn add_holes_inside_first_leaves(&mut self) {
+        let mut honest = self.read_vector("witnessed");
+        for (title, name, expected) in [
+            (
+                (
+                    "hole-inside-first-leaf",
+                    "Entries inside an incomplete robot's first leaf have been lost or have expired",
+                ),
+                "tug",
+                Ok(&["first_version", "overlapping"][..]),
+            ),
+            (
+                ("hole-inside-first-leaf-of-covered-robot", "The same for a covered robot"),
+                "cart",
+                Err("\"cart\" is not confirmed"),
+            ),
+        ] {
+            let (mut leaves, chain) = (honest.list_leaves(), honest.find_robot(name).record.chains[0].id.0);
+            let own_leaves = Vec::from_iter(leaves.extract_if(.., |leaf| leaf.chain == chain));
+            let first = own_leaves.iter().min_by_key(|leaf| leaf.first_sequence).unwrap();
+            leaves.push(RangeLeaf {
+                first_sequence: first.first_sequence,
+                first_received_ns: first.first_received_ns,
+                ..*own_leaves.iter().max_by_key(|leaf| leaf.last_sequence).unwrap()
+            });
+            let mut log = self.start_log();
+            log.append_tree(&leaves);
+            self.add(title, expected, honest.write_file(honest.append_to(&mut log)));
+        }
+    }
+
     fn add_rewritten_times(&mut self) {
         let mut shifted = self.read_vector("shifted-receipts");
         // The shift pulls in a later event, whose payload the bundle lacks.
@@ -343,6 +374,7 @@ pub fn list_cases(directory: &'static str) -> Vec<Case> {
     suite.add_honest_histories();
     suite.add_rewritten_chains();
     suite.add_fork_with_both_branches();
+    suite.add_holes_inside_first_leaves();
     suite.add_rewritten_times();
     suite.add_rewritten_rosters();
     suite.directory = "bundles-version-2";

@@ -99,8 +99,29 @@ fn attested_expiries_add_spans_and_explain_holes() {
     assert_eq!(Vec::from_iter(spans), expected);
 }
 
+/// Each robot has a `recorder_loss` defect over its expired entries, and its name says how much of that has returned.
+fn export_returned_ranges() -> Vec<u8> {
+    let robots = [("all", [0, 1]), ("ends", [0, 2]), ("rest", [1, 1])].map(|(name, [first, second])| {
+        let [mut robot, _] = start_covered_robot(name);
+        expire_history(&mut robot);
+        let expired @ DefectRecord { chain, last_sequence, .. } = robot.record.defects[0];
+        robot.record.defects.push(DefectRecord { reason: Reason::RecorderLoss, ..expired });
+        robot.record.returned_ranges = vec![(chain, second, last_sequence), (chain, first, first)];
+        robot
+    });
+    export(&robots, select(9500, 11_000))
+}
+
+#[test]
+fn returned_entries_are_no_recorder_loss() {
+    let answer = verify(&export_returned_ranges(), 0).unwrap().answer;
+    let reasons = Vec::from_iter(answer.get_summary().incomplete.iter().map(|span| span.reason));
+    assert_eq!(reasons, [Reason::Expired, Reason::RecorderLoss, Reason::RecorderLoss]);
+}
+
 impl Suite {
     pub(super) fn add_expiry_cases(&mut self) {
+        self.accept("returned-ranges", "Lost entries, of which all or some have returned", 0, export_returned_ranges());
         let description = "A citation of an expired entry, and a branch at expired sequences.";
         self.accept("expired-history", description, 0, export_expired_history());
         let description = "Expired entries outside the trunks, and holes whose causes the recorder attests.";

@@ -7,8 +7,10 @@ mod caveats;
 mod discontinuities;
 mod expiry;
 mod forgery;
+mod forks;
 mod junction;
 mod location;
+mod namesakes;
 mod parts;
 mod recorder_key;
 mod routes;
@@ -71,6 +73,8 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_route_cases();
     suite.add_part_cases();
     suite.add_watermark_cases();
+    suite.add_fork_cases();
+    suite.add_namesake_cases();
     suite.0
 }
 
