@@ -124,6 +124,8 @@ pub enum Command {
     /// Adds a robot of another history to the robot that has its name and one of its chains or keys, or that has replaced
     /// it. Otherwise registers it, as a namesake if its name is taken. Idempotent.
     ImportRobot(Box<ImportedRobot>),
+    /// Records entries that precede a revocation. Idempotent.
+    AddRevocationHeads(Vec<RevocationHead>),
 }
 
 impl Command {
@@ -168,12 +170,14 @@ impl Command {
         }
     }
 
-    /// Returns the latest time at which the command, or a part of it, revokes a robot's key.
-    pub fn find_revocation_time(&self) -> Option<i64> {
+    /// Returns each robot of which the command, or a part of it, revokes a key, with the time of that revocation.
+    pub fn list_revocations(&self) -> Vec<(RobotId, i64)> {
         match self {
-            Self::RevokeRobotKey { time, .. } | Self::ReplaceRobotKeys { time, .. } => Some(*time),
-            Self::Atomic(commands) => commands.iter().filter_map(Self::find_revocation_time).max(),
-            _ => None,
+            Self::RevokeRobotKey { robot, time, .. } | Self::ReplaceRobotKeys { robot, time, .. } => {
+                vec![(*robot, *time)]
+            }
+            Self::Atomic(commands) => commands.iter().flat_map(Self::list_revocations).collect(),
+            _ => Vec::new(),
         }
     }
 }

@@ -94,7 +94,9 @@ impl ControlState {
         let own_revocations = Vec::from_iter(robot.keys.iter().filter_map(|key| key.revocation.clone()));
         for mut key in old.keys.iter().cloned() {
             if let Some(own_key) = robot.keys.iter_mut().find(|own_key| own_key.id == key.id) {
-                own_key.revocation = own_key.revocation.take().or(key.revocation);
+                // A revocation that is repeated after its loss does not postpone the first one.
+                let revocations = own_key.revocation.take().into_iter().chain(key.revocation);
+                own_key.revocation = revocations.min_by_key(|revocation| revocation.time);
                 continue;
             }
             let replaced = replacement.map(|replacement| Revocation {

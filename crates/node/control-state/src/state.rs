@@ -95,6 +95,9 @@ pub struct ControlState {
     /// The imports that have not ended.
     #[serde(default)]
     pub imports: Imports,
+    /// The entries that are known to precede the revocation of their keys.
+    #[serde(default)]
+    pub revocation_heads: RevocationHeads,
 }
 
 impl ControlState {
@@ -124,6 +127,7 @@ impl ControlState {
             lineage: Default::default(),
             expiry_set: Default::default(),
             imports: Default::default(),
+            revocation_heads: Default::default(),
         };
         state.start_log_origin();
         state
@@ -238,6 +242,10 @@ impl ControlState {
             Command::Transparency(command) => self.apply_transparency_command(command),
             Command::Lineage(command) => self.apply_lineage_command(command),
             Command::Retention(command) => self.apply_retention_command(command),
+            Command::AddRevocationHeads(heads) => {
+                heads.into_iter().for_each(|head| _ = self.revocation_heads.insert(head));
+                Ok(())
+            }
             Command::AttestAudit { node, period } => {
                 self.audit_periods.insert(node, period);
                 Ok(())

@@ -29,7 +29,8 @@ impl ControlState {
     }
 
     fn list_merge_commands(&self, superseded: &Self, recovers_shards: bool) -> Vec<Command> {
-        let mut commands = Vec::new();
+        // No version may have a revocation without its heads.
+        let mut commands = self.revocation_heads.list_add_commands(superseded.revocation_heads.iter());
         for LogKey { verifier_key, recorder_key, .. } in superseded.transparency.settings.keys.iter().cloned() {
             if self.transparency.settings.keys.iter().all(|key| key.verifier_key != verifier_key) {
                 let change = LogSettingsChange::AddRetiredKey { verifier_key, recorder_key };

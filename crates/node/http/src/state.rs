@@ -202,7 +202,10 @@ impl AppState {
         }
         state.apply(command.clone())?;
         self.record_acts(principal, action, acts).await?;
-        let (revocation_time, change) = (command.find_revocation_time(), classify_change(&command));
+        let (revocations, change) = (command.list_revocations(), classify_change(&command));
+        for head_command in self.node.queries.list_revocation_head_commands(&revocations).await {
+            self.node.control.propose(head_command).await?;
+        }
         let outcome = self.node.control.propose(command).await?;
         if change.is_some()
             && let Err(cause) = record_changes(&self.node).await
@@ -210,7 +213,7 @@ impl AppState {
             tracing::warn!(action, cause, "cannot write the marker of a change to the archive");
             let _ = UNARCHIVED_CHANGE.try_with(|previous| previous.set(previous.get().max(change)));
         }
-        if let Some(time) = revocation_time {
+        if let Some(time) = revocations.iter().map(|(_, time)| *time).max() {
             self.wait_for_receipt_margin(time).await;
         }
         Ok(outcome)

@@ -101,6 +101,7 @@ fn has_same_registry(left: &ControlState, right: &ControlState) -> bool {
     (left.registry_version, left.findings.len()) == (right.registry_version, right.findings.len())
         && Arc::ptr_eq(&left.transparency.settings, &right.transparency.settings)
         && left.expiry_set.is_same_version(&right.expiry_set)
+        && left.revocation_heads.is_same_version(&right.revocation_heads)
         && left.shards.iter().map(Arc::as_ptr).eq(right.shards.iter().map(Arc::as_ptr))
 }
 
@@ -323,6 +324,7 @@ impl ScopedEngine {
         let fetcher = Arc::new(Fetcher {
             platform: platform.clone(),
             holders: HolderClient::new(cluster.clone()),
+            shards: shards.clone(),
             replica: replica.clone(),
             stats: stats.clone(),
             expiry_set: state.expiry_set.clone(),

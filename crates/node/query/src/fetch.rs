@@ -22,8 +22,9 @@ use crate::holders::HolderClient;
 use crate::messages::{ListExtents, ReadRecords};
 use crate::plan::{RobotPlan, describe_unreadable};
 use crate::reconcile::{Portion, has_quorum};
-use crate::revocation::Revocations;
+use crate::revocation::list_revocation_defects;
 use crate::service::process_page;
+use crate::shard_client::ShardClient;
 use crate::{QueryError, QueryStats};
 
 /// The most bytes of one quorum write, rounded up to a record.
@@ -43,7 +44,7 @@ pub(crate) struct Fetched {
     /// Whether a quorum answered the index lookup, the registry has every chain that it holds, and each declaration
     /// of a loss in the window was read.
     pub(crate) is_confirmed: bool,
-    /// The records that are saved as sealed, but arrived after their key's revocation.
+    /// The records that are saved as sealed, and are not shown to precede their key's revocation.
     pub(crate) revoked: Vec<DefectRecord>,
     /// Whether a quorum answered the index lookup and everything that it holds was read.
     pub(crate) is_available: bool,
@@ -60,6 +61,7 @@ struct Page {
 pub(crate) struct Fetcher {
     pub(crate) platform: Platform,
     pub(crate) holders: HolderClient,
+    pub(crate) shards: ShardClient,
     pub(crate) replica: Replica,
     pub(crate) stats: Arc<QueryStats>,
     /// The set of the attempt's control state, which can be later than that of a replica.
@@ -91,7 +93,7 @@ impl Fetcher {
         let mut unconfirmed_records = Vec::new();
         let mut segments = BTreeMap::<(StreamKey, ChainRange), _>::new();
         let (mut tombstones, mut citations, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
-        let (revocations, mut revoked) = (Revocations::new(&plan.robot), Vec::new());
+        let mut revoked = Vec::new();
         for (stream, portion) in &plan.portions {
             // A new chain cannot be registered without a Raft majority.
             if (self.is_last_attempt || !plan.is_available)
@@ -133,6 +135,7 @@ impl Fetcher {
                 let unconfirmed = page.records.iter().filter(|record| !is_on_quorum(record));
                 unconfirmed_records.extend(unconfirmed.map(|record| (sender, record.clone())));
                 let records = self.filter_records(page.records).await?;
+                revoked.extend(list_revocation_defects(&self.shards, plan, &records).await?);
                 tombstones.extend(records.iter().filter(|record| record.is_tombstone()).cloned());
                 for record in records.iter().filter(|record| !record.is_tombstone()) {
                     // A restore can have lost the key and each entry that introduces it, and no retry helps then.
@@ -142,7 +145,6 @@ impl Fetcher {
                     }
                     citations.extend(record.metadata.iter_citation_digests());
                     has_expired_payloads |= record.get_summary().flags.intersects(SummaryFlags::REDACTED);
-                    revoked.extend(revocations.find_defect(record));
                     // A record can straddle two portions. It is saved only if both say so.
                     let is_saved = is_on_quorum(record);
                     (segments.entry((*stream, record.get_summary().range)))

@@ -18,6 +18,8 @@ use crate::messages::{
     ContainsEntries, FindNames, IndexLookup, ListExtents, QuorumRead, ReadRecords, ShardRequest, ShardResponse,
 };
 use crate::path_search::ReadEdges;
+use crate::revocation::CountPrecedingEntries;
+use crate::revocation_heads::ListHeads;
 use crate::scan::Scan;
 use crate::seal_proofs::ReadSeals;
 use crate::section_service::EncodeSection;
@@ -54,6 +56,10 @@ pub(crate) fn register_handlers(
     handlers.register_quorum_read(mesh, |service, read: ReadEdges| async move { service.read_edges(read).await });
     handlers.register_quorum_read(mesh, |service, read: FindIrregularities| async move {
         Ok(service.find_irregularities(read).await)
+    });
+    handlers.register_quorum_read(mesh, |service, read: ListHeads| async move { Ok(read.list_heads(&service.store)) });
+    handlers.register_quorum_read(mesh, |service, read: CountPrecedingEntries| async move {
+        Ok(read.count_entries(&service.store).await?)
     });
     handlers.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });
     handlers.register_quorum_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });

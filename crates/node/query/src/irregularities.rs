@@ -74,7 +74,7 @@ impl Service {
             None => {
                 let proven_range = find_proven_range(&self.store, &status, window).await?;
                 if let Some(range) = proven_range
-                    && robot.revocations.has_defect(&self.store, &stream, range).await?
+                    && robot.revocations.may_have_defect(&self.store, &stream, range).await?
                 {
                     times.push(Interval::UNBOUNDED);
                 }

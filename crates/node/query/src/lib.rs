@@ -59,6 +59,7 @@ mod render;
 mod response;
 mod retained_search;
 mod revocation;
+mod revocation_heads;
 mod scan;
 mod scan_expiry;
 mod scope_filter;

@@ -1,48 +1,70 @@
-//! Finds the records that a node with a stale registry saved as sealed after their key's revocation.
+//! Finds the entries that are saved as sealed, and are not shown to precede the revocation of their key.
+//!
+//! A node with a stale registry saves a revoked key's segments as sealed. An entry precedes the revocation if some replica
+//! has an earlier receipt for it or for a descendant, or if it leads to one of the control state's revocation heads.
+//! The times that the robot states show nothing, because the holder of the key chooses them.
+
+use std::collections::BTreeMap;
 
 use cbb_control_state::Robot;
 use cbb_evidence::{DefectRecord, Reason};
+use cbb_format::system::ChainHead;
 use cbb_format::{
-    KeyId, Segment, SequenceRange, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags, Timestamp,
+    DecodedSegment, FormatError, Hash, KeyId, RobotId, Segment, SequenceRange, StoredRecord, StreamClass, StreamKey,
+    Summary, SummaryFlags, Timestamp,
 };
+use cbb_platform::WorkClass;
 use cbb_storage::{Store, StoreError};
 use serde::{Deserialize, Serialize};
+
+use crate::QueryError;
+use crate::messages::QuorumRead;
+use crate::plan::RobotPlan;
+use crate::shard_client::ShardClient;
 
 /// A receipt is an upper bound, so that of a record which preceded a revocation can be this much after it.
 pub const RECEIPT_MARGIN_NS: i64 = 200_000_000;
 
-/// Each revoked key of one robot, and the latest receipt at which its seals give coverage.
+fn compute_deadline(revoked_at: Timestamp) -> Timestamp {
+    revoked_at.saturating_add(RECEIPT_MARGIN_NS)
+}
+
+/// Each revoked key of one robot, and the time of its revocation.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Revocations(Vec<(KeyId, Timestamp)>);
 
 impl Revocations {
     pub(crate) fn new(robot: &Robot) -> Self {
-        let times = robot.keys.iter().filter_map(|key| Some((key.id, key.revocation.as_ref()?.time)));
-        Self(times.map(|(key_id, time)| (key_id, time.saturating_add(RECEIPT_MARGIN_NS))).collect())
+        Self(robot.keys.iter().filter_map(|key| Some((key.id, key.revocation.as_ref()?.time))).collect())
     }
 
-    /// Returns the latest receipt at which a seal by `key_id` gives coverage, if that key is revoked.
+    fn get_time(&self, key_id: KeyId) -> Option<Timestamp> {
+        self.0.iter().find(|(revoked, _)| *revoked == key_id).map(|(_, time)| *time)
+    }
+
+    /// Returns the latest receipt that shows a seal by `key_id` to precede that key's revocation, if there is one.
     pub(crate) fn get_deadline(&self, key_id: KeyId) -> Option<Timestamp> {
-        self.0.iter().find(|(revoked, _)| *revoked == key_id).map(|(_, deadline)| *deadline)
+        self.get_time(key_id).map(compute_deadline)
     }
 
-    /// Returns whether [`Self::find_defect`] reports a record of `stream` among `sequences`.
-    pub(crate) async fn has_defect(
+    /// Returns whether [`list_revocation_defects`] can report an entry of `stream` among `sequences`.
+    pub(crate) async fn may_have_defect(
         &self,
         store: &Store,
         stream: &StreamKey,
         sequences: SequenceRange,
     ) -> Result<bool, StoreError> {
-        for &(_, deadline) in &self.0 {
-            let mut rest = sequences;
-            while let Some(block) = store.find_first_block(stream, rest, move |it| it.received_at > deadline).await? {
+        for &(_, revoked_at) in &self.0 {
+            let (mut rest, is_late) =
+                (sequences, move |block: &Summary| block.received_at > compute_deadline(revoked_at));
+            while let Some(block) = store.find_first_block(stream, rest, is_late).await? {
                 let records = store.read_records(stream, block.range.sequences, usize::MAX).await?.records;
-                if records.iter().any(|record| self.find_defect(record).is_some()) {
+                if records.iter().any(|record| self.find_earlier_revocation(record).is_some()) {
                     return Ok(true);
                 }
                 rest.first = block.range.sequences.last + 1;
                 let has_key_entry = |summary: &Summary| summary.flags.intersects(SummaryFlags::KEY);
-                if is_received_after(&block, deadline) && !has_key_entry(&block) {
+                if !has_key_entry(&block) {
                     // The block has another key, which signs until the next key entry.
                     match store.find_first_block(stream, rest, has_key_entry).await? {
                         Some(block) => rest.first = rest.first.max(block.range.sequences.first),
@@ -54,31 +76,110 @@ impl Revocations {
         Ok(false)
     }
 
-    /// Returns a `not_sealed` defect if `record` is saved as sealed and arrived after a revocation of its key.
-    pub(crate) fn find_defect(&self, record: &StoredRecord) -> Option<DefectRecord> {
+    /// Returns the time of the first revocation of a key of `record`, if `record` is saved as sealed and its own receipt is
+    /// later. A node without a confirmed clock writes no receipt, which counts as later.
+    fn find_earlier_revocation(&self, record: &StoredRecord) -> Option<Timestamp> {
         let summary = record.get_summary();
-        let is_late = |deadline| is_received_after(summary, deadline);
-        if summary.stream.class != StreamClass::Sealed || !self.0.iter().any(|(_, deadline)| is_late(*deadline)) {
+        let is_earlier = |revoked_at: &Timestamp| summary.received_at > compute_deadline(*revoked_at);
+        if summary.stream.class != StreamClass::Sealed || !self.0.iter().any(|(_, time)| is_earlier(time)) {
             return None;
         }
         let seals = Segment::parse(record.segment.clone()).ok()?.seals;
-        let SequenceRange { first, last } = summary.range.sequences;
-        seals.iter().filter_map(|seal| self.get_deadline(seal.key_id)).any(is_late).then_some(DefectRecord {
-            chain: summary.stream.chain,
-            reason: Reason::NotSealed,
-            first_sequence: first,
-            last_sequence: last,
-        })
+        seals.iter().filter_map(|seal| self.get_time(seal.key_id)).min().filter(is_earlier)
     }
 }
 
-/// Whether the last record of `summary` arrived after `deadline`. A node without a confirmed clock
-/// writes no receipt, and the record is then dated by the time that the robot had from other nodes.
-fn is_received_after(summary: &Summary, deadline: Timestamp) -> bool {
-    match summary.received_at {
-        Timestamp::MAX => summary.time_estimate.is_some_and(|estimate| estimate.earliest > deadline),
-        received_at => received_at > deadline,
+/// The first sequence of a record, and the hash of each of its entries.
+type EntryHashes = (u64, Vec<Hash>);
+
+/// It blocks.
+fn compute_entry_hashes(record: &StoredRecord) -> Result<EntryHashes, FormatError> {
+    let (segment, mut decoded) = (Segment::parse(record.segment.clone())?, DecodedSegment::default());
+    decoded.decode(&segment)?;
+    Ok((segment.sequences.first, decoded.get_hashes().to_vec()))
+}
+
+/// Asks how many of the first entries of each of `records` are shown to precede a revocation.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CountPrecedingEntries {
+    stream: StreamKey,
+    revoked_at: Timestamp,
+    /// What the coordinator's control state knows to precede the revocation.
+    heads: Vec<ChainHead>,
+    records: Vec<EntryHashes>,
+}
+
+impl QuorumRead for CountPrecedingEntries {
+    const METHOD: &'static str = "query.count_preceding_entries";
+    type Reply = Vec<usize>;
+
+    fn list_robots(&self) -> Vec<RobotId> {
+        vec![self.stream.robot]
     }
+}
+
+impl CountPrecedingEntries {
+    pub(crate) async fn count_entries(&self, store: &Store) -> Result<Vec<usize>, StoreError> {
+        let first_sequence = self.records.iter().map(|(first, _)| *first).min().unwrap_or(0);
+        let deadline = compute_deadline(self.revoked_at);
+        let mut heads = store.list_heads_received_by(&self.stream, first_sequence, deadline).await?;
+        heads.extend(&self.heads);
+        let mut counts = vec![0; self.records.len()];
+        for ((first, hashes), count) in self.records.iter().zip(&mut counts) {
+            for &head in &heads {
+                *count += store.count_ancestors(&self.stream, head, first + *count as u64, &hashes[*count..]).await?;
+            }
+        }
+        Ok(counts)
+    }
+}
+
+/// Returns a `not_sealed` defect for those entries of `records` that are not shown to precede the revocation of their key.
+/// The `records` are of one stream of `plan`.
+pub(crate) async fn list_revocation_defects(
+    shards: &ShardClient,
+    plan: &RobotPlan,
+    records: &[StoredRecord],
+) -> Result<Vec<DefectRecord>, QueryError> {
+    let (revocations, mut groups) = (Revocations::new(&plan.robot), BTreeMap::<_, Vec<_>>::new());
+    for record in records.iter().filter(|record| !record.is_tombstone()) {
+        if let Some(revoked_at) = revocations.find_earlier_revocation(record) {
+            groups.entry(revoked_at).or_default().push(record.clone());
+        }
+    }
+    let mut defects = Vec::new();
+    for (revoked_at, records) in groups {
+        let counts = count_preceding_entries(shards, plan, revoked_at, records.clone()).await?;
+        for (Summary { stream, range, .. }, count) in records.iter().map(StoredRecord::get_summary).zip(counts) {
+            let (first_sequence, last_sequence) = (range.sequences.first + count as u64, range.sequences.last);
+            let defect = DefectRecord { chain: stream.chain, reason: Reason::NotSealed, first_sequence, last_sequence };
+            defects.extend((first_sequence <= last_sequence).then_some(defect));
+        }
+    }
+    Ok(defects)
+}
+
+/// Returns the greatest count that a replica of a quorum gives for each of `records`, which is not empty.
+async fn count_preceding_entries(
+    shards: &ShardClient,
+    plan: &RobotPlan,
+    revoked_at: Timestamp,
+    records: Vec<StoredRecord>,
+) -> Result<Vec<usize>, QueryError> {
+    let (stream, mut counts) = (records[0].get_summary().stream, vec![0; records.len()]);
+    let compute = move || records.iter().map(compute_entry_hashes).collect::<Result<_, _>>();
+    let records = (shards.cluster.platform.run_blocking(WorkClass::Query, compute).await)
+        .map_err(|error| QueryError::Interrupted(format!("cannot decode a record of a revoked key: {error}")))?;
+    let heads = shards.state.revocation_heads.list_preceding(&stream.chain, revoked_at);
+    let shard = shards.state.shards.get(plan.robot.shard).expect("every robot's shard is registered");
+    let quorum = shards.read_quorum(shard, CountPrecedingEntries { stream, revoked_at, heads, records }).await?;
+    if !quorum.is_quorum && plan.is_available && !shards.is_last_attempt {
+        return Err(QueryError::Interrupted(format!("no quorum compared the receipts of robot {}", plan.robot.name)));
+    }
+    for (_, reply) in quorum.replies {
+        counts.iter_mut().zip(reply).for_each(|(count, replied)| *count = replied.max(*count));
+    }
+    Ok(counts)
 }
 
 #[cfg(test)]
@@ -88,40 +189,100 @@ mod tests {
     use super::*;
     use crate::testing::open_store_with;
 
-    /// A node that starts with a stale registry has no confirmed clock yet, and a robot that booted offline has no estimate.
+    const NO_RECEIPT: Timestamp = Timestamp::MAX;
+    const EARLY: Timestamp = 1_000 * RECEIPT_MARGIN_NS;
+    const REVOKED_AT: Timestamp = 2 * EARLY;
+    const LATE: Timestamp = 3 * EARLY;
+
+    fn build_record(chain: &TestChain, first: u64, last: u64, received_at: Timestamp) -> StoredRecord {
+        let record = chain.build_record(first, last);
+        let summary = Summary { received_at, ..record.get_summary().clone() };
+        record.replace_summary(summary)
+    }
+
+    fn get_key_id(record: &StoredRecord) -> KeyId {
+        Segment::parse(record.segment.clone()).unwrap().seals[0].key_id
+    }
+
+    fn get_head(chain: &TestChain, sequence: u64) -> ChainHead {
+        ChainHead { chain: chain.stream.chain, sequence, hash: chain.entries[sequence as usize].hash }
+    }
+
+    /// Returns how many entries of each of `records` precede the revocation, for a replica that has stored `records` in order.
+    async fn count_preceding(records: &[StoredRecord], heads: Vec<ChainHead>) -> Vec<usize> {
+        let (stream, store) = (records[0].get_summary().stream, open_store_with(records.to_vec()).await);
+        let records = records.iter().map(|record| compute_entry_hashes(record).unwrap()).collect();
+        let request = CountPrecedingEntries { stream, revoked_at: REVOKED_AT, heads, records };
+        let counts = request.count_entries(&store).await.unwrap();
+        store.flush().await.unwrap();
+        assert_eq!(request.count_entries(&store).await.unwrap(), counts, "the flush has changed the counts");
+        counts
+    }
+
+    /// A node that starts with a stale registry has no confirmed clock yet, and the holder of the key chooses the estimate.
     #[test]
-    #[should_panic(expected = "the record gives coverage")]
-    fn known_issue_record_without_a_receipt_or_an_estimate_precedes_every_revocation() {
+    fn record_without_a_receipt_is_not_shown_to_precede_a_revocation() {
         let chain = TestChain::generate(1, 10);
-        let summary = chain.build_record(5, 9).get_summary().clone();
-        let summary = Summary { received_at: Timestamp::MAX, time_estimate: None, ..summary };
-        assert!(is_received_after(&summary, chain.get_time(0)), "the record gives coverage");
+        let record = build_record(&chain, 5, 9, NO_RECEIPT);
+        let revoked_at = chain.get_time(9) + LATE;
+        let revocations = Revocations(vec![(get_key_id(&record), revoked_at)]);
+        for time_estimate in [None, record.get_summary().time_estimate] {
+            let record = record.clone().replace_summary(Summary { time_estimate, ..record.get_summary().clone() });
+            assert_eq!(revocations.find_earlier_revocation(&record), Some(revoked_at));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn earlier_receipt_shows_that_its_ancestors_precede_the_revocation() {
+        let chain = TestChain::generate(1, 70);
+        let receipts = [(0, NO_RECEIPT), (10, LATE), (20, EARLY), (30, NO_RECEIPT), (50, EARLY), (60, LATE)];
+        let records = receipts.map(|(first, received_at)| build_record(&chain, first, first + 9, received_at));
+        // The hole at 40 separates the fourth record from the next receipt.
+        assert_eq!(count_preceding(&records, Vec::new()).await, [10, 10, 10, 0, 10, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn resent_record_is_marked_only_after_the_entries_with_an_earlier_receipt() {
+        let chain = TestChain::generate(1, 30);
+        let records = [build_record(&chain, 0, 12, EARLY), build_record(&chain, 8, 24, LATE)];
+        assert_eq!(count_preceding(&records, Vec::new()).await, [13, 5]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn head_shows_that_its_ancestors_precede_the_revocation_and_no_other_branch() {
+        let chain = TestChain::generate(1, 40);
+        let fork = chain.fork_at(14);
+        let ranges = [(&chain, 0), (&chain, 10), (&chain, 20), (&chain, 30), (&fork, 10), (&fork, 20)];
+        let records = ranges.map(|(branch, first)| build_record(branch, first, first + 9, LATE));
+        assert_eq!(count_preceding(&records, Vec::new()).await, [0; 6]);
+        assert_eq!(count_preceding(&records, vec![get_head(&chain, 26)]).await, [10, 10, 7, 0, 4, 0]);
+        assert_eq!(count_preceding(&records, vec![get_head(&fork, 29)]).await, [10, 4, 0, 0, 10, 10]);
+        // The replica lacks this head, so nothing links it to the records.
+        assert_eq!(count_preceding(&records, vec![get_head(&fork, 39)]).await, [0; 6]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn finds_late_records_of_the_revoked_key_in_the_store() {
         let chain = TestChain::generate(1, 200);
         let records = chain.build_records(1);
-        let key_id = Segment::parse(records[0].segment.clone()).unwrap().seals[0].key_id;
+        let key_id = get_key_id(&records[0]);
         let store = open_store_with(records).await;
         for (key_id, last, expected) in [(key_id, 199, true), (key_id, 60, false), (KeyId([0; 8]), 199, false)] {
-            let revocations = Revocations(vec![(key_id, chain.get_time(150))]);
-            let has_defect = revocations.has_defect(&store, &chain.stream, SequenceRange::new(0, last)).await;
-            assert_eq!(has_defect.unwrap(), expected, "last={last}");
+            let revocations = Revocations(vec![(key_id, chain.get_time(150) - RECEIPT_MARGIN_NS)]);
+            let may_have_defect = revocations.may_have_defect(&store, &chain.stream, SequenceRange::new(0, last)).await;
+            assert_eq!(may_have_defect.unwrap(), expected, "last={last}");
         }
     }
 
     #[test]
-    fn reports_only_records_of_the_revoked_key_after_its_deadline() {
-        let chain = TestChain::generate(1, 30);
-        let records = chain.build_records(10);
-        let list_defects = |key_id| {
-            let revocations = Revocations(vec![(key_id, chain.get_time(15))]);
-            let defects = records.iter().filter_map(|record| revocations.find_defect(record));
-            defects.map(|defect| (defect.first_sequence, defect.last_sequence)).collect::<Vec<_>>()
-        };
-        let key_id = Segment::parse(records[0].segment.clone()).unwrap().seals[0].key_id;
-        assert_eq!(list_defects(key_id), [(10, 19), (20, 29)]);
-        assert_eq!(list_defects(KeyId([0; 8])), []);
+    fn suspects_only_records_of_the_revoked_key_after_its_deadline() {
+        let chain = TestChain::generate(1, 10);
+        let (key_id, deadline) = (get_key_id(&chain.build_record(0, 9)), REVOKED_AT + RECEIPT_MARGIN_NS);
+        for (key_id, received_at, expected) in
+            [(key_id, deadline, None), (key_id, deadline + 1, Some(REVOKED_AT)), (KeyId([0; 8]), LATE, None)]
+        {
+            let record = build_record(&chain, 0, 9, received_at);
+            assert_eq!(Revocations(vec![(key_id, REVOKED_AT)]).find_earlier_revocation(&record), expected);
+        }
     }
 }

@@ -8,6 +8,7 @@
 //! Each layer uses only those before it: `Disk` (files, caches, blocking jobs), `Tables` (streams, write queues,
 //! catalog), the log writers and repair, `Reader` (searches and reads), inserts and maintenance, and [`Store`].
 
+mod ancestry;
 mod anchors;
 mod block;
 mod block_read;

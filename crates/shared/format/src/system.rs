@@ -45,7 +45,7 @@ pub fn is_redactable_type(event_type: &str) -> bool {
 }
 
 /// The last entry of a chain, as its successor knows it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChainHead {
     pub chain: ChainId,
     pub sequence: u64,

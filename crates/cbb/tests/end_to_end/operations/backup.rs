@@ -3,6 +3,7 @@
 mod import;
 mod later_changes;
 mod node_keys;
+mod revocation_marks;
 mod surviving_disks;
 
 use std::os::unix::fs::PermissionsExt;

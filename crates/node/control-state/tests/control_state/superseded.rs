@@ -280,6 +280,27 @@ fn two_histories_that_gave_one_id_to_two_robots_keep_both_with_their_moves_and_r
 }
 
 #[test]
+fn first_revocation_of_two_histories_holds_with_its_heads() {
+    let mut common = create_state(3, 3);
+    let site = populate_site(&mut common, 0);
+    let robot = enroll_with_key(&mut common, site, 0, 1, 10);
+    let chain = cbb_format::ChainId([7; 32]);
+    let create_head = |sequence| cbb_format::system::ChainHead { chain, sequence, hash: cbb_format::Hash::ZERO };
+    let [first, second] = [(20, 5), (30, 9)].map(|(time, sequence)| {
+        let mut state = common.clone();
+        let head = RevocationHead { head: create_head(sequence), revoked_at: time };
+        state.apply(Command::AddRevocationHeads(vec![head])).unwrap();
+        state.apply(Command::RevokeRobotKey { robot, key: None, time, reason: "stolen".into() }).unwrap();
+        state
+    });
+    for (mut state, other) in [(first.clone(), &second), (second.clone(), &first)] {
+        recover_changes(&mut state, other);
+        assert_eq!(state.robots.get(robot).unwrap().keys[0].revocation.as_ref().unwrap().time, 20);
+        assert_eq!(state.revocation_heads.list_preceding(&chain, 20), [create_head(5)]);
+    }
+}
+
+#[test]
 fn import_withdraws_the_placeholder_of_an_earlier_release() {
     let (mut state, old, [site, other_site]) = create_states_with_lost_robot();
     let old_robot = old.robots.get_by_name("robot-0").unwrap();

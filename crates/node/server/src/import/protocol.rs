@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use cbb_api::ApiError;
-use cbb_control_state::{ControlState, DiskOwner};
+use cbb_control_state::{ControlState, DiskOwner, RevocationHead};
 use cbb_format::{ChainId, FleetId, NodeId, SequenceRange};
 use cbb_replica::{ForeignStream, ReplicaRanges};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,8 @@ pub enum ImportRequest {
     Compare(ForeignStream),
     /// Verifies and saves the concatenated records of one stream.
     Save(Bytes),
+    /// Records entries whose receipts on the disk precede a revocation. The replicas can have them with later receipts.
+    AddRevocationHeads(Vec<RevocationHead>),
     /// Ends the import. It names `complete_disk` if the replicas now have everything of that disk.
     Finish { complete_disk: Option<DiskOwner> },
 }
@@ -53,6 +55,8 @@ pub enum ImportRequest {
 #[derive(Default, Serialize, Deserialize)]
 pub struct ImportResponse {
     pub(super) replicas: Vec<ReplicaRanges>,
+    /// When keys of the compared stream's robot were revoked. It is empty for a removed node, whose receipts prove nothing.
+    pub(super) revocation_times: BTreeSet<i64>,
     pub(super) refused_ranges: Vec<(SequenceRange, String)>,
     pub(super) refused_changes: Vec<String>,
 }

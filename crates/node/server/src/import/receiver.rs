@@ -33,6 +33,9 @@ pub async fn handle_request(node: &Node, name: &str, request: ImportRequest) -> 
             check_fleet(&state, imported.fleet.id)?;
             response.refused_changes = merge_state(&node.control, &imported, owner).await?;
         }
+        ImportRequest::AddRevocationHeads(heads) => {
+            propose_commands(&node.control, state.revocation_heads.list_add_commands(heads)).await?;
+        }
         request => return handle_transfer(node, name, request, Trust::Member).await,
     }
     Ok(response)
@@ -47,10 +50,18 @@ pub(super) async fn handle_transfer(
 ) -> Result<ImportResponse, ImportError> {
     let mut response = ImportResponse::default();
     match request {
-        ImportRequest::Begin { .. } | ImportRequest::Merge { .. } => {
+        ImportRequest::Begin { .. } | ImportRequest::Merge { .. } | ImportRequest::AddRevocationHeads(_) => {
             return Err(ImportError::Invalid("a removed node cannot change the registry".to_owned()));
         }
-        ImportRequest::Compare(stream) => response.replicas = node.replica.compare_stream(stream).await,
+        ImportRequest::Compare(stream) => {
+            let state = node.control.get_state();
+            if let Some(robot) = state.robots.get_by_chain(&stream.chain).filter(|_| trust == Trust::Member) {
+                response
+                    .revocation_times
+                    .extend(robot.keys.iter().filter_map(|key| Some(key.revocation.as_ref()?.time)));
+            }
+            response.replicas = node.replica.compare_stream(stream).await;
+        }
         ImportRequest::Save(bytes) => {
             let records = StoredRecord::parse_all(&bytes).map_err(|error| ImportError::Invalid(error.to_string()))?;
             let result = node.replica.import_records(records, trust, &format!("import {name}")).await;

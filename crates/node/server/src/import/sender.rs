@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use cbb_control_state::{ControlState, DiskOwner, QUORUM_SIZE};
-use cbb_format::{NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
+use cbb_control_state::{ControlState, DiskOwner, QUORUM_SIZE, RevocationHead};
+use cbb_format::{NodeId, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey};
+use cbb_query::RECEIPT_MARGIN_NS;
 use cbb_replica::{ForeignStream, ReplicaRanges, find_common_sequences};
 use cbb_storage::{Store, StoreError, StreamStatus};
 use futures::{StreamExt, stream};
 
-use super::protocol::{ImportChannel, ImportError, ImportRequest};
+use super::protocol::{ImportChannel, ImportError, ImportRequest, ImportResponse};
 
 const PAGE_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_ROBOTS: usize = 8;
@@ -122,7 +123,11 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
             ranges: stream.ranges.clone(),
             archived: archived.clone(),
         };
-        let replicas = self.channel.send_request(ImportRequest::Compare(foreign)).await?.replicas;
+        let ImportResponse { replicas, revocation_times, .. } =
+            self.channel.send_request(ImportRequest::Compare(foreign)).await?;
+        for revoked_at in revocation_times.into_iter().filter(|_| key.class == StreamClass::Sealed) {
+            self.send_revocation_heads(&key, revoked_at).await?;
+        }
         let held: SequenceSet = stream.ranges.iter().map(|range| range.sequences).collect();
         let missing = held.subtract(&self.find_saved_sequences(stream, &archived, replicas).await);
         // Another branch of a fork can be on this disk alone, although the archive has its sequences.
@@ -134,6 +139,18 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
         self.report.known_entries += (held.get_count() - missing.get_count()).saturating_sub(branch_count);
         for range in missing.subtract(&archived).get_ranges().iter().chain(missing.intersect(&archived).get_ranges()) {
             self.send_range(&key, *range).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the last entries of the stream `key` that this disk received before a revocation at `revoked_at`.
+    async fn send_revocation_heads(&self, key: &StreamKey, revoked_at: i64) -> Result<(), ImportError> {
+        match self.store.list_heads_received_by(key, 0, revoked_at.saturating_add(RECEIPT_MARGIN_NS)).await {
+            Ok(heads) => {
+                let heads = heads.into_iter().map(|head| RevocationHead { head, revoked_at }).collect();
+                self.channel.send_request(ImportRequest::AddRevocationHeads(heads)).await?;
+            }
+            Err(error) => tracing::warn!(%error, chain = %key.chain, "cannot read the receipts of a revoked robot"),
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use crate::operations::workload::query_site;
 use crate::robot_faults::copy_directory;
 use crate::robot_session::run_agent;
 
-async fn wait_for_copies(cluster: &TestCluster) {
+pub(super) async fn wait_for_copies(cluster: &TestCluster) {
     wait_until("every replica has the events", async || {
         (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(())
     })
@@ -16,7 +16,7 @@ async fn wait_for_copies(cluster: &TestCluster) {
 }
 
 /// Moves the data directory of each node to `disk-INDEX`, and restores the cluster on empty ones.
-async fn restore_without_disks(cluster: &TestCluster) {
+pub(super) async fn restore_without_disks(cluster: &TestCluster) {
     cluster.nodes.stop().await.unwrap();
     for index in 0..3 {
         let directory = cluster.nodes.get_node_data_directory(index);
