@@ -1,6 +1,6 @@
 # A step of a vehicle's clock makes the bridge incomplete for 30 s
 
-Found by an independent test of the clients and connectors, by a model. It is open.
+Found by an independent test of the clients and connectors, by a model.
 
 ## How it showed
 
@@ -24,3 +24,5 @@ The limit of 30 s stays, and the documentation now states both of its costs.
 
 `known_issue_step_of_a_vehicles_clock_is_declared_as_a_delay` and
 `known_issue_lasting_delay_counts_as_a_step_of_the_vehicles_clock`.
+
+[Watermarks and the cluster's time](bridge-watermarks.md) have since replaced this comparison of timestamps, and its tests.

@@ -27,4 +27,4 @@ received exactly what it would have if those messages had never been published. 
 
 `test_bridge_is_covered_again_after_the_broker_dropped_responses` and
 `reports_a_skip_from_before_the_previous_message_waited_in_a_queue`. What remains has
-`test_known_issue_brief_congestion_drops_messages_without_header_id`.
+`test_answer_states_that_the_last_message_of_a_sporadic_topic_can_be_lost`.

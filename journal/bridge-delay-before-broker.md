@@ -25,3 +25,5 @@ constant from the start, or of a vehicle whose timestamps do not advance, goes u
 ## Test
 
 `reports_a_state_that_is_later_than_the_vehicles_earlier_ones`.
+
+[Watermarks and the cluster's time](bridge-watermarks.md) have since replaced this comparison of timestamps, and its tests.

@@ -13,3 +13,5 @@ reading, because a sender can stamp each topic at another stage. A difference of
 with neither reference stays unchecked: a punctual one from a slow clock has [the same bytes](bridge-clock-step.md).
 
 **Test.** `checks_the_first_message_of_a_topic_against_its_senders_other_messages`.
+
+[Watermarks and the cluster's time](bridge-watermarks.md) have since replaced this comparison of timestamps, and its tests.

@@ -21,4 +21,4 @@ One small synced write a second. A restart no longer forgets a vehicle that has 
 
 ## Test
 
-`test_restarted_bridge_declares_a_skip_since_the_previous_run`.
+`test_bridge_is_not_covered_before_a_skipped_state_is_revealed`.

@@ -16,4 +16,4 @@ It is also checked when it ends, and ten times a second.
 
 ## Test
 
-`reports_a_silence_when_it_ends`.
+`reports_a_silence_up_to_its_end`.

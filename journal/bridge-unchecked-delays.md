@@ -16,3 +16,5 @@ that stamps an order long before it sends it makes that time incomplete.
 
 A further test showed that an order which was repeated unchanged counted as late (`repeated_order_is_no_delay`). A repetition has the same
 `headerId` too; comparing only the `timestamp` hid the delay of a second command.
+
+[Watermarks and the cluster's time](bridge-watermarks.md) have since replaced this comparison of timestamps, and its tests.

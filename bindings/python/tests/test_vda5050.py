@@ -1,5 +1,6 @@
 """The VDA 5050 bridge, against a real Mosquitto on loopback."""
 
+import collections
 import contextlib
 import getpass
 import itertools
@@ -10,6 +11,7 @@ import socket
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -24,6 +26,11 @@ from conftest import Fleet, find_free_port, pause_process, stop_process, wait_un
 import cbb
 
 Message = dict[str, Any]
+PROVISIONAL_REASONS = {"not_sealed", "backlog_pending"}
+
+
+def format_timestamp(instant: datetime) -> str:
+    return instant.isoformat(timespec="microseconds").replace("+00:00", "Z")
 
 
 class Vehicle:
@@ -40,7 +47,7 @@ class Vehicle:
     def _encode(self, name: str, header_id: int, fields: Message) -> tuple[str, bytes]:
         message = fields | {
             "headerId": header_id,
-            "timestamp": "2027-01-08T14:02:10.00Z",
+            "timestamp": format_timestamp(datetime.now(UTC)),
             "version": self._version,
             "manufacturer": "Müller",
             "serialNumber": "7",
@@ -94,17 +101,64 @@ def wait_for_events(fleet: Fleet, event_type: str, expected_count: int) -> None:
     )
 
 
-def list_present_reasons(fleet: Fleet) -> set[str]:
-    """Return why the robots are incomplete at this instant, once they have sealed past it."""
-    now = datetime.now(UTC)
-    selection = cbb.Selection("plant", now, now + timedelta(milliseconds=1), robots=fleet.robots)
+def query_instant(fleet: Fleet, instant: datetime) -> cbb.QueryResult:
+    return cbb.Client().run_query(cbb.Selection("plant", instant, instant, robots=fleet.robots))
 
-    def list_reasons() -> set[str]:
-        return {span["reason"] for span in cbb.Client().run_query(selection).incomplete}
 
-    transient_reasons = {"not_sealed", "backlog_pending"}
-    wait_until("the window is saved", lambda: list_reasons().isdisjoint(transient_reasons))
-    return list_reasons()
+def wait_for_answer(
+    fleet: Fleet, instant: datetime, send_states: Callable[[], object] = lambda: None
+) -> cbb.QueryResult:
+    """Return the first answer without a provisional span. Each attempt calls `send_states`."""
+
+    def poll_answer() -> list[cbb.QueryResult]:
+        send_states()
+        result = query_instant(fleet, instant)
+        is_provisional = any(span["reason"] in PROVISIONAL_REASONS for span in result.incomplete)
+        return [] if is_provisional else [result]
+
+    return wait_until("a watermark has passed the instant", poll_answer)[0]
+
+
+def wait_until_covered(fleet: Fleet, send_states: Callable[[], object] = lambda: None) -> datetime:
+    """Return an instant after this call whose coverage is final."""
+
+    def probe_instant() -> datetime | None:
+        instant = datetime.now(UTC)
+        result = wait_for_answer(fleet, instant, send_states)
+        assert result.summary["coverage_final"] == dict.fromkeys(result.covered, True)
+        return instant if result.covered else None
+
+    return wait_until("the bridge is covered", probe_instant)
+
+
+def list_lost_names(result: cbb.QueryResult) -> set[str]:
+    spans = result.summary["incomplete"]
+    return {name for span in spans if span["reason"] == "overflow" for name in span["sources"]}
+
+
+class Publisher:
+    """Publishes the messages of the manufacturer `acme`, with each topic's next `headerId`."""
+
+    def __init__(self, port: int) -> None:
+        self._port = port
+        self.header_ids: collections.Counter[str] = collections.Counter()
+        self.online_vehicles = ["healthy"]
+
+    def format_message(self, topic: str, fields: Message) -> str:
+        timestamp = format_timestamp(datetime.now(UTC))
+        header = {"headerId": self.header_ids[topic], "timestamp": timestamp}
+        self.header_ids[topic] += 1
+        return json.dumps(header | fields)
+
+    def publish_message(self, topic: str, fields: Message) -> None:
+        payload = self.format_message(topic, fields)
+        paho.mqtt.publish.single(
+            f"uagv/v2/acme/{topic}", payload, 1, False, "127.0.0.1", self._port
+        )
+
+    def send_states(self) -> None:
+        for vehicle in self.online_vehicles:
+            self.publish_message(f"{vehicle}/state", {})
 
 
 @pytest.mark.parametrize("version", ["2.1.0", "3.0.1"])
@@ -128,19 +182,20 @@ def test_bridge_records_and_labels_what_it_observes(fleet: Fleet, version: str) 
     wait_for_events(fleet, "vda5050.order", 3)
     stop_process(broker)
     wait_for_events(fleet, "vda5050.broker", 2)
-    assert list_present_reasons(fleet) == {"overflow"}
+    assert list_lost_names(wait_for_answer(fleet, datetime.now(UTC))) == {"vda5050"}
     start_broker(fleet, port)
     wait_for_events(fleet, "vda5050.broker", 3)
-    wait_until("the bridge is covered again", lambda: not list_present_reasons(fleet))
     topic, payload = vehicle.create_state(4, "b", is_stopped=True)
     publish_messages([(topic, b"\xef\xbb\xbf" + payload)])
     wait_for_events(fleet, "vda5050.safety", 2)
+    publish_messages([(f"{vehicle.prefix}/connection", b'{"connectionState": "OFFLINE"}')])
+    wait_until_covered(fleet)
     stop_process(bridge)
 
     events = [event for event in fleet.list_events() if event["type"] != "vda5050.broker"]
     names = " ".join(event["type"].removeprefix("vda5050.") for event in events)
-    assert names == "order state safety invalid order order dropped state error safety"
-    order, state, _, invalid, _, _, dropped, last_state, error, safety = events
+    assert names == "order state safety invalid order order dropped state error safety connection"
+    order, state, _, invalid, _, _, dropped, last_state, error, safety, _ = events
     assert [order["payload"], state["payload"], invalid["payload"]] == [
         payload for _, payload in first_messages[:3]
     ]
@@ -156,9 +211,9 @@ def test_bridge_records_and_labels_what_it_observes(fleet: Fleet, version: str) 
     assert table_rows and all("observed" in row for row in table_rows)
 
 
-def start_bridge(fleet: Fleet, port: int) -> subprocess.Popen[bytes]:
+def start_bridge(fleet: Fleet, port: int, *extra_options: str) -> subprocess.Popen[bytes]:
     options = [f"--robot-dir={fleet.enroll_robot('bridge')}", "--host=127.0.0.1", f"--port={port}"]
-    bridge = fleet.start_process("cbb", "bridge", "vda5050", *options)
+    bridge = fleet.start_process("cbb", "bridge", "vda5050", *options, *extra_options)
     wait_for_events(fleet, "vda5050.broker", 1)
     return bridge
 
@@ -170,9 +225,9 @@ def test_bridge_is_incomplete_from_its_enrolment_to_its_first_start(fleet: Fleet
     options = [f"--robot-dir={directory}", "--host=127.0.0.1", f"--port={port}"]
     fleet.start_process("cbb", "bridge", "vda5050", *options)
     wait_for_events(fleet, "vda5050.broker", 1)
-    wait_until_covered(fleet, port)
+    wait_until_covered(fleet, Publisher(port).send_states)
     stop_process(fleet.processes[-1])
-    result = cbb.Client().run_query(cbb.Selection("plant", instant, instant, robots=fleet.robots))
+    result = query_instant(fleet, instant)
     assert "unclean_restart" in {span["reason"] for span in result.incomplete}
 
 
@@ -191,8 +246,10 @@ def test_oversized_retained_message_ends_no_session(fleet: Fleet) -> None:
     paho.mqtt.publish.single(topic, stop, 1, False, "127.0.0.1", port)
     wait_for_events(fleet, "vda5050.safety", 1)
     stop_process(bridge)
-    names = [event["type"].removeprefix("vda5050.") for event in fleet.list_events()]
+    events = fleet.list_events()
+    names = [event["type"].removeprefix("vda5050.") for event in events]
     assert names == ["broker", "redelivered.invalid", "state", "safety"]
+    assert events[1]["earliest"] is None or events[1]["earliest"].year < 1970
 
 
 def test_bridge_that_may_read_nothing_is_not_covered(fleet: Fleet) -> None:
@@ -213,84 +270,144 @@ def test_bridge_that_may_read_nothing_is_not_covered(fleet: Fleet) -> None:
     assert cbb.Client().run_query(fleet.create_selection()).covered == []
 
 
-def publish_message(port: int, topic: str, fields: Message) -> None:
-    payload = json.dumps(fields)
-    paho.mqtt.publish.single(f"uagv/v2/acme/{topic}", payload, 1, False, "127.0.0.1", port)
-
-
-def has_overflow(fleet: Fleet, instant: datetime) -> bool:
-    selection = cbb.Selection("plant", instant, instant, robots=fleet.robots)
-    return any(it["reason"] == "overflow" for it in cbb.Client().run_query(selection).incomplete)
-
-
-def wait_until_covered(fleet: Fleet, port: int) -> datetime:
-    """Return a covered instant. The states of a healthy vehicle seal it."""
-
-    def probe_instant() -> datetime | None:
-        instant = datetime.now(UTC)
-        selection = cbb.Selection("plant", instant, instant, robots=fleet.robots)
-
-        def is_sealed() -> bool:
-            publish_message(port, "healthy/state", {})
-            return has_overflow(fleet, instant) or bool(cbb.Client().run_query(selection).covered)
-
-        wait_until("the instant is sealed", is_sealed)
-        return None if has_overflow(fleet, instant) else instant
-
-    return wait_until("the bridge is covered", probe_instant)
-
-
 @pytest.mark.parametrize("is_broker_paused", [False, True], ids=["bridge", "broker"])
 def test_bridge_declares_the_span_of_a_delayed_message(
     fleet: Fleet, is_broker_paused: bool
 ) -> None:
     port = find_free_port()
-    broker = start_broker(fleet, port)
+    broker, publisher = start_broker(fleet, port), Publisher(port)
     bridge = start_bridge(fleet, port)
     vehicle = paho.mqtt.client.Client(paho.mqtt.enums.CallbackAPIVersion.VERSION2)
     vehicle.connect("127.0.0.1", port)
-    wait_until_covered(fleet, port)
+    wait_until_covered(fleet, publisher.send_states)
     with pause_process(broker if is_broker_paused else bridge):
-        vehicle.publish("uagv/v2/acme/7/state", json.dumps({"safetyState": {"eStop": "MANUAL"}}))
+        # Without a timestamp, only the bridge's requests to the broker reveal the delay.
+        stop = {"headerId": 0, "safetyState": {"eStop": "MANUAL"}}
+        vehicle.publish("uagv/v2/acme/7/state", json.dumps(stop))
         instant = datetime.now(UTC)
         time.sleep(1.5)  # The duration of the fault.
     wait_for_events(fleet, "vda5050.safety", 1)
-    assert has_overflow(fleet, instant)
-    wait_until_covered(fleet, port)
+    assert list_lost_names(query_instant(fleet, instant))
+    publisher.publish_message("7/connection", {"connectionState": "OFFLINE"})
+    wait_until_covered(fleet, publisher.send_states)
+
+
+@pytest.mark.parametrize("delay_seconds", [0.3, 6])
+def test_late_pose_is_listed_at_its_timestamp(fleet: Fleet, delay_seconds: float) -> None:
+    port = find_free_port()
+    start_broker(fleet, port)
+    start_bridge(fleet, port)
+    publisher = Publisher(port)
+
+    def publish_pose(x: float, instant: datetime) -> None:
+        position = {"x": x, "y": 0, "theta": 0, "positionInitialized": True}
+        fields = {"timestamp": format_timestamp(instant), "agvPosition": position}
+        publisher.publish_message("7/state", fields)
+
+    wait_until_covered(fleet, lambda: publish_pose(100, datetime.now(UTC)))
+    instant = datetime.now(UTC)
+    selection = cbb.Selection("plant", instant, instant, near=(0, 0, 5), robots=fleet.robots)
+    time.sleep(delay_seconds)  # The duration of the fault.
+    assert cbb.Client().run_query(selection).covered == []
+    publish_pose(0, instant)
+    wait_for_answer(fleet, instant, lambda: publish_pose(100, datetime.now(UTC)))
+    result = cbb.Client().run_query(selection)
+    assert result.summary["selected"] == fleet.robots
+    assert 0 in result.to_arrow()["x"].to_pylist()
+    assert delay_seconds < 0.5 or "acme/7" in list_lost_names(result)
+
+
+@pytest.mark.parametrize(("max_clock_lag", "max_transit_ms"), [("10", 13_500), ("any", None)])
+def test_answer_states_the_transit_that_a_tolerated_clock_can_hide(
+    fleet: Fleet, max_clock_lag: str, max_transit_ms: int | None
+) -> None:
+    port = find_free_port()
+    start_broker(fleet, port)
+    start_bridge(fleet, port, f"--max-clock-lag={max_clock_lag}")
+    publisher = Publisher(port)
+
+    def send_state() -> None:
+        timestamp = format_timestamp(datetime.now(UTC) - timedelta(seconds=5))
+        publisher.publish_message("7/state", {"timestamp": timestamp})
+
+    result = query_instant(fleet, wait_until_covered(fleet, send_state))
+    (source,) = result.summary["sources"][fleet.robots[0]]
+    assert (source["time_basis"], source["max_transit_ms"]) == ("receipt", max_transit_ms)
+    assert "dated_by_receipt" in {warning["kind"] for warning in result.warnings}
+    publisher.publish_message("7/visualization", {"timestamp": None})
+    result = query_instant(fleet, wait_until_covered(fleet, send_state))
+    assert result.summary["sources"][fleet.robots[0]][0]["max_transit_ms"] is None
 
 
 def test_bridge_is_incomplete_while_a_vehicles_connection_is_broken(fleet: Fleet) -> None:
     port = find_free_port()
     start_broker(fleet, port)
     start_bridge(fleet, port)
-    publish_message(port, "7/state", {})
-    instant = wait_until_covered(fleet, port)
-    publish_message(port, "7/connection", {"connectionState": "CONNECTIONBROKEN"})
-    wait_until("the span since its state is declared", lambda: has_overflow(fleet, instant))
-    assert list_present_reasons(fleet) == {"overflow"}
-    publish_message(port, "7/connection", {"connectionState": "OFFLINE"})
-    wait_until_covered(fleet, port)
+    publisher = Publisher(port)
+    # The name imitates the text of a contradicted watermark.
+    vehicle = "7 behind_watermark=5"
+    publisher.online_vehicles.append(vehicle)
+    covered_instant = wait_until_covered(fleet, publisher.send_states)
+    publisher.online_vehicles.remove(vehicle)
+    earlier = datetime.now(UTC)
+    publisher.publish_message(f"{vehicle}/connection", {"connectionState": "CONNECTIONBROKEN"})
+    for instant in [earlier, datetime.now(UTC) + timedelta(seconds=2)]:
+        result = wait_for_answer(fleet, instant, publisher.send_states)
+        assert f"acme/{vehicle}_" in list_lost_names(result)
+        assert result.summary["findings"] == []
+    publisher.publish_message(f"{vehicle}/connection", {"connectionState": "OFFLINE"})
+    wait_until_covered(fleet, publisher.send_states)
+    assert query_instant(fleet, covered_instant).covered
 
 
-@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
-def test_restarted_bridge_declares_a_skip_since_the_previous_run(
-    fleet: Fleet, stop_signal: int
-) -> None:
+def restart_process(fleet: Fleet, process: subprocess.Popen[bytes], stop_signal: int) -> None:
+    process.send_signal(stop_signal)
+    process.wait()
+    assert isinstance(process.args, tuple)
+    fleet.start_process(*process.args)
+
+
+@pytest.mark.parametrize("fault", ["none", "stop", "crash", "broker"])
+def test_bridge_is_not_covered_before_a_skipped_state_is_revealed(fleet: Fleet, fault: str) -> None:
+    port = find_free_port()
+    broker, publisher = start_broker(fleet, port), Publisher(port)
+    bridge = start_bridge(fleet, port)
+    publisher.online_vehicles.append("8")
+    covered_instant = wait_until_covered(fleet, publisher.send_states)
+    checkpoint = fleet.directory / fleet.robots[0] / "vda5050.json"
+    wait_until("the checkpoint has the vehicle", lambda: "acme/8" in checkpoint.read_text())
+    publisher.online_vehicles.remove("8")
+    publisher.header_ids["8/state"] += 40
+    instants = [datetime.now(UTC)]
+    if fault != "none":
+        stop_signal = signal.SIGKILL if fault == "crash" else signal.SIGTERM
+        restart_process(fleet, broker if fault == "broker" else bridge, stop_signal)
+        wait_for_events(fleet, "vda5050.broker", 3 if fault == "broker" else 2)
+        instants.append(datetime.now(UTC))
+
+    def has_later_entry() -> bool:
+        publisher.send_states()
+        last_event = fleet.list_events()[-1]
+        return bool(last_event["earliest"] > instants[-1] + timedelta(seconds=3))
+
+    wait_until("the other vehicle has reported for 3 s", has_later_entry)
+    assert not any(query_instant(fleet, instant).covered for instant in instants)
+    publisher.online_vehicles.append("8")
+    results = [wait_for_answer(fleet, instant, publisher.send_states) for instant in instants]
+    assert not any(result.covered for result in results)
+    assert "acme/8" in list_lost_names(results[-1])
+    wait_until_covered(fleet, publisher.send_states)
+    assert query_instant(fleet, covered_instant).covered
+
+
+def test_silent_vehicle_is_declared_lost_by_name(fleet: Fleet) -> None:
     port = find_free_port()
     start_broker(fleet, port)
-    bridge = start_bridge(fleet, port)
-    publish_message(port, "7/state", {"headerId": 3})
-    instant = wait_until_covered(fleet, port)
-    wait_until_covered(fleet, port)
-    checkpoint = fleet.directory / fleet.robots[0] / "vda5050.json"
-    wait_until("it is saved", lambda: checkpoint.exists() and "state" in checkpoint.read_text())
-    bridge.send_signal(stop_signal)
-    bridge.wait()
-    assert isinstance(bridge.args, tuple)
-    fleet.start_process(*bridge.args)
-    wait_for_events(fleet, "vda5050.broker", 2)
-    publish_message(port, "7/state", {"headerId": 44})
-    wait_until("the skip is declared", lambda: has_overflow(fleet, instant))
+    start_bridge(fleet, port)
+    publisher = Publisher(port)
+    publisher.publish_message("8/state", {})
+    result = wait_for_answer(fleet, datetime.now(UTC), publisher.send_states)
+    assert "acme/8" in list_lost_names(result)
 
 
 @pytest.mark.parametrize("connection_state", ["CONNECTIONBROKEN", "OFFLINE"])
@@ -299,62 +416,64 @@ def test_offline_from_an_earlier_subscription_hides_no_last_will(
     fleet: Fleet, is_broker_restarted: bool, connection_state: str
 ) -> None:
     port = find_free_port()
-    broker = start_broker(fleet, port)
+    broker, publisher = start_broker(fleet, port), Publisher(port)
     bridge = start_bridge(fleet, port)
-    publish_message(port, "7/connection", {"connectionState": "OFFLINE"})
+    publisher.publish_message("7/connection", {"connectionState": "OFFLINE"})
     wait_for_events(fleet, "vda5050.connection", 1)
-    process = broker if is_broker_restarted else bridge
-    stop_process(process)
-    assert isinstance(process.args, tuple)
-    fleet.start_process(*process.args)
+    restart_process(fleet, broker if is_broker_restarted else bridge, signal.SIGTERM)
     wait_for_events(fleet, "vda5050.broker", 3 if is_broker_restarted else 2)
-    publish_message(port, "7/connection", {"connectionState": connection_state})
+    publisher.publish_message("7/connection", {"connectionState": connection_state})
     wait_for_events(fleet, "vda5050.connection", 2)
     if connection_state == "CONNECTIONBROKEN":
-        publish_message(port, "healthy/state", {})
-        assert list_present_reasons(fleet) == {"overflow"}
-        publish_message(port, "7/state", {})
-    wait_until_covered(fleet, port)
+        result = wait_for_answer(fleet, datetime.now(UTC), publisher.send_states)
+        assert "acme/7" in list_lost_names(result)
+        publisher.online_vehicles.append("7")
+    wait_until_covered(fleet, publisher.send_states)
 
 
-# It passes if the burst lasts until a probe, as on a loaded machine.
-@pytest.mark.xfail(reason="MQTT does not report a drop", raises=pytest.fail.Exception, strict=False)
-def test_known_issue_brief_congestion_drops_messages_without_header_id(fleet: Fleet) -> None:
-    port, topic, message_count = find_free_port(), b"uagv/v2/acme/7/visualization", 8000
+def test_answer_states_that_the_last_message_of_a_sporadic_topic_can_be_lost(fleet: Fleet) -> None:
+    """A message that the broker drops and one that is never sent give the bridge the same bytes."""
+    port = find_free_port()
     start_broker(fleet, port)
-    bridge = start_bridge(fleet, port)
-    body = bytes([0, len(topic)]) + topic + b"{}".ljust(1500)
-    packet = bytes([0x30, len(body) & 127 | 128, len(body) >> 7]) + body
+    start_bridge(fleet, port)
+    publisher = Publisher(port)
+    publisher.publish_message("healthy/instantActions", {})
+    publisher.header_ids["healthy/instantActions"] += 1
+    instant = wait_until_covered(fleet, publisher.send_states)
+    result = query_instant(fleet, instant)
+    (source,) = result.summary["sources"][fleet.robots[0]]
+    assert source["guarantee"] == "delivered"
+    assert {"instantActions", "order", "visualization"} <= set(source["sporadic_topics"])
+    assert "coverage_of_delivered_messages" in {warning["kind"] for warning in result.warnings}
+    publisher.publish_message("healthy/instantActions", {})
+    wait_until("the skip is declared", lambda: list_lost_names(query_instant(fleet, instant)))
+    assert query_instant(fleet, instant).summary["findings"] == []
+
+
+def test_states_that_a_congested_broker_drops_are_never_covered(fleet: Fleet) -> None:
+    port, topic, message_count = find_free_port(), b"uagv/v2/acme/healthy/state", 8000
+    start_broker(fleet, port)
+    bridge, publisher = start_bridge(fleet, port), Publisher(port)
+
+    def create_packet() -> bytes:
+        payload = publisher.format_message("healthy/state", {"timestamp": None, "burst": True})
+        body = bytes([0, len(topic)]) + topic + payload.encode().ljust(1500)
+        return bytes([0x30, len(body) & 127 | 128, len(body) >> 7]) + body
+
     with socket.create_connection(("127.0.0.1", port)) as connection:
         stream = connection.makefile("rb")
         connection.sendall(b"\x10\x0d\0\4MQTT\4\2\0\0\0\1v")
         read_packet(stream)
-        fleet.start = wait_until_covered(fleet, port)
+        fleet.start = wait_until_covered(fleet, publisher.send_states)
+        packets = b"".join(create_packet() for _ in range(message_count))
         with pause_process(bridge):
-            connection.sendall(packet * message_count + b"\xc0\0")  # It ends with a PINGREQ.
+            connection.sendall(packets + b"\xc0\0")  # It ends with a PINGREQ.
             read_packet(stream)
-    wait_until_covered(fleet, port)
-    fleet.end = wait_until_covered(fleet, port)
-    recorded_count = sum(it["type"] == "vda5050.visualization" for it in fleet.list_events())
-    if recorded_count < message_count and cbb.Client().run_query(fleet.create_selection()).covered:
-        pytest.fail(f"the bridge is covered with recorded_count={recorded_count}")
-
-
-@pytest.mark.xfail(reason="the bridge has no watermark", raises=pytest.fail.Exception, strict=True)
-def test_known_issue_bridge_is_covered_before_a_skipped_state_is_revealed(fleet: Fleet) -> None:
-    port = find_free_port()
-    start_broker(fleet, port)
-    start_bridge(fleet, port)
-    wait_until_covered(fleet, port)
-    publish_message(port, "8/state", {"headerId": 0})
-    fleet.start = fleet.end = wait_until_covered(fleet, port)
-    was_covered = bool(cbb.Client().run_query(fleet.create_selection()).covered)
-    publish_message(port, "8/state", {"headerId": 5})
-    wait_until(
-        "the loss is declared", lambda: cbb.Client().run_query(fleet.create_selection()).incomplete
-    )
-    if was_covered:
-        pytest.fail("the bridge was covered while the states of an online vehicle were missing")
+            fleet.end = datetime.now(UTC)
+    wait_for_answer(fleet, fleet.end, publisher.send_states)
+    recorded_count = sum(b"burst" in event["payload"] for event in fleet.list_events())
+    is_covered = cbb.Client().run_query(fleet.create_selection()).covered
+    assert recorded_count == message_count or not is_covered
 
 
 def read_packet(stream: BinaryIO) -> tuple[int, bytes]:
@@ -366,7 +485,7 @@ def read_packet(stream: BinaryIO) -> tuple[int, bytes]:
 def test_bridge_is_covered_again_after_the_broker_dropped_responses(fleet: Fleet) -> None:
     drop_requested, drop_times = threading.Event(), []
     connect, subscribe, unsubscribe, ping = 1, 8, 10, 12
-    topic, requested_qos = b"uagv/v2/acme/7/state", []
+    topic, requested_qos, header_ids = b"uagv/v2/acme/7/state", [], itertools.count()
 
     def serve_bridge(listener: socket.socket) -> None:
         with listener.accept()[0] as connection, contextlib.suppress(OSError, ValueError):
@@ -384,17 +503,20 @@ def test_bridge_is_covered_again_after_the_broker_dropped_responses(fleet: Fleet
                     drop_requested.clear()
                     drop_times.append(datetime.now(UTC))
                 elif packet_type == unsubscribe and index > 20:
-                    state = bytes([0x30, len(topic) + 4, 0, len(topic)]) + topic + b"{}"
+                    body_bytes = (
+                        bytes([0, len(topic)]) + topic + b'{"headerId": %d}' % next(header_ids)
+                    )
+                    state = bytes([0x30, len(body_bytes)]) + body_bytes
                     connection.sendall(b"\xb0\x02" + body[:2] + state)
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=serve_bridge, args=[listener], daemon=True).start()
         start_bridge(fleet, listener.getsockname()[1])
         wait_for_events(fleet, "vda5050.state", 1)
-        wait_until("the bridge is covered", lambda: not list_present_reasons(fleet))
+        wait_until_covered(fleet)
         drop_requested.set()
         (instant,) = wait_until("one response is dropped", lambda: drop_times)
-        wait_until("the congestion is declared", lambda: has_overflow(fleet, instant))
-        wait_until("the bridge is covered again", lambda: not list_present_reasons(fleet))
+        assert "vda5050" in list_lost_names(wait_for_answer(fleet, instant))
+        wait_until_covered(fleet)
     # With a higher one, a broker's queue of unacknowledged messages hides their delay.
     assert requested_qos == [0]

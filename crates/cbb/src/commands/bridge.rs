@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use cbb_agent::vda5050::{BridgeOptions, run_bridge};
-use cbb_agent::{AgentError, Recorder};
+use cbb_agent::AgentError;
+use cbb_agent::vda5050::{Bridge, BridgeOptions};
 
-use super::agent::{classify_client_error, listen_for_termination};
+use super::agent::{classify_client_error, listen_for_termination, parse_seconds};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -53,6 +53,18 @@ struct Vda5050Arguments {
     /// A vehicle whose states must arrive even if the broker delivers nothing else about it; may repeat
     #[arg(long = "vehicle", value_name = "MANUFACTURER/SERIAL_NUMBER")]
     vehicles: Vec<String>,
+    /// How far the senders' clocks may be behind, or `any`; a delay of that length then leaves a span covered
+    #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = parse_clock_lag)]
+    max_clock_lag: ClockLag,
+}
+
+/// `None` is any lag.
+#[derive(Clone)]
+struct ClockLag(Option<Duration>);
+
+fn parse_clock_lag(text: &str) -> anyhow::Result<ClockLag> {
+    let lag = (text != "any").then(|| parse_seconds(text)).transpose();
+    Ok(ClockLag(lag.context("expected a number of seconds, or `any`")?))
 }
 
 pub async fn run(arguments: Arguments) -> CommandResult {
@@ -79,20 +91,19 @@ pub async fn run(arguments: Arguments) -> CommandResult {
         ca_certificates,
         interfaces: arguments.interfaces,
         vehicles: arguments.vehicles,
-        robot_directory: arguments.robot_directory.clone(),
+        robot_directory: arguments.robot_directory,
+        max_clock_lag: arguments.max_clock_lag.0,
     };
     let stop = listen_for_termination()?;
-    // The recorder has its own runtime, which can be started and stopped only where blocking is allowed.
-    let recorder = tokio::task::block_in_place(|| Recorder::open_for_bridge(&arguments.robot_directory));
-    let recorder = recorder.map_err(|error| match error {
+    let (bridge, robot) = Bridge::open(options).map_err(|error| match error {
         AgentError::Client(error) => classify_client_error(error),
         error => error.into(),
     })?;
     let result = tokio::select! {
-        error = run_bridge(options, &recorder) => Err(error),
+        error = bridge.run() => Err(error),
         () = stop => Ok(()),
     };
-    let is_saved = tokio::task::block_in_place(move || recorder.close(DRAIN_TIMEOUT))?;
+    let is_saved = robot.shutdown(DRAIN_TIMEOUT).await?;
     result?;
     Ok(if is_saved { ExitStatus::Success } else { ExitStatus::Incomplete })
 }

@@ -1,4 +1,4 @@
-//! The blocking interface that the language bindings and bridges share.
+//! The blocking interface that the language bindings share.
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
@@ -65,18 +65,7 @@ impl Recorder {
 
     /// Runs the robot library on a background thread of this process, which locks `robot_directory`.
     pub fn open(robot_directory: &Path, source: Option<&str>, is_offline: bool) -> Result<Self, AgentError> {
-        Self::embed_robot(
-            OfflineRobot::open(Platform::system(), robot_directory)?.with_upload_paused(is_offline),
-            source,
-        )
-    }
-
-    /// Like [`Recorder::open`], for a bridge. It covers no time before this call.
-    pub fn open_for_bridge(robot_directory: &Path) -> Result<Self, AgentError> {
-        Self::embed_robot(OfflineRobot::open_for_remote_source(Platform::system(), robot_directory)?, None)
-    }
-
-    fn embed_robot(robot: OfflineRobot, source: Option<&str>) -> Result<Self, AgentError> {
+        let robot = OfflineRobot::open(Platform::system(), robot_directory)?.with_upload_paused(is_offline);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("cbb-recorder")
@@ -273,15 +262,6 @@ impl Recorder {
     /// Ends a relay on purpose, so that the agent no longer expects it.
     pub fn close_source(&self, timeout: Duration) -> Result<(), AgentError> {
         self.execute_command(Command::CloseSource {}, timeout).map(drop)
-    }
-
-    /// Returns the robot library, unless it runs in an agent.
-    #[cfg(feature = "vda5050")]
-    pub(crate) fn get_embedded_robot(&self) -> Option<&Robot> {
-        match self.get_backend().ok()? {
-            Backend::Embedded { robot, .. } => Some(robot),
-            Backend::Agent(_) => None,
-        }
     }
 
     /// Executes `command`, waiting at most `timeout`, and returns the resulting status.

@@ -94,16 +94,6 @@ impl Display for Omissions {
     }
 }
 
-/// The state of a remote source of events, such as a bridge's broker.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum InputState {
-    /// The connection is open, but may have failed unnoticed. So the chain grows only by events and
-    /// by [`Robot::record_heartbeat`](crate::Robot::record_heartbeat), which prove that it has not.
-    Connected,
-    /// An unknown number of events is being lost. The span before each entry is incomplete.
-    Lost,
-}
-
 impl<'a> Event<'a> {
     /// Checks the format's limits, and that the type is not reserved.
     pub fn validate(&self) -> Result<(), RecordError> {

@@ -117,11 +117,9 @@ impl OfflineRobot {
         let clock_file =
             clock_id.map(|id| ClockFile::add_boot(&directory, id, stored_clock, chain.get_head(), predecessor));
         clock_file.iter().for_each(|clock_file| chain.inherit_clock(clock_file, previous_watermark));
-        let has_watermarks = !has_remote_source;
-        if has_watermarks {
-            let state = source_file.get_state().clone();
-            chain.start_sources(state, source_file.has_same_clock(), config.required_sources.clone());
-        }
+        chain.set_remote_source(has_remote_source);
+        let source_state = source_file.get_state().clone();
+        chain.start_sources(source_state, source_file.has_same_clock(), config.required_sources.clone());
         let mut robot = Self {
             clock_file,
             source_file,

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_format::system::SystemEvent;
-use cbb_format::{ChainId, Citation, SequenceRange, SequenceSet, SigningKey, Token};
+use cbb_format::{ChainId, Citation, SequenceRange, SequenceSet, SigningKey, TimeInterval, Token};
 use cbb_platform::{TaskGroup, WorkClass};
 use cbb_protocol::TlsIdentity;
 use parking_lot::Mutex;
@@ -19,8 +18,8 @@ use crate::source_table::SourceId;
 use crate::uplink::{Pacer, run_backlog_lane, run_live_lane};
 use crate::writer::Writer;
 use crate::{
-    Arrival, ClientError, Event, EventTime, InputState, Observer, OfflineRobot, Omissions, Receipt, RecordError,
-    Registration, RobotStatus, Source, SourceError,
+    Arrival, ClientError, Event, EventTime, Observer, OfflineRobot, Omissions, Receipt, RecordError, Registration,
+    RobotStatus, Source, SourceError,
 };
 
 /// Above this many unwritten bytes, a producer that can wait should flush.
@@ -53,15 +52,6 @@ struct Tasks {
 pub struct Robot {
     shared: Arc<Shared>,
     tasks: Arc<Tasks>,
-}
-
-/// See [`Robot::report_lost_input`].
-pub struct LostInput(Arc<Shared>);
-
-impl Drop for LostInput {
-    fn drop(&mut self) {
-        self.0.recording.lock().chain.count_lost_inputs(-1);
-    }
 }
 
 impl Robot {
@@ -199,31 +189,14 @@ impl Robot {
         self.shared.store_sources().await
     }
 
-    /// Declares that the events come from a remote source, and its state. A shutdown then records
-    /// no entry, so the span until the next boot is incomplete.
-    pub fn set_input_state(&self, input_state: InputState) {
-        self.shared.recording.lock().chain.set_input_state(input_state);
-    }
-
-    /// Makes the chain incomplete until the result is dropped, because one of several inputs has failed.
-    pub fn report_lost_input(&self) -> LostInput {
-        self.shared.recording.lock().chain.count_lost_inputs(1);
-        LostInput(self.shared.clone())
-    }
-
     /// Returns the present reading of the clock that dates entries, in nanoseconds.
     pub fn get_monotonic_time(&self) -> u64 {
         self.shared.platform.clock.get_monotonic_time()
     }
 
-    /// Seals a heartbeat, which states that every event up to now is recorded.
-    pub fn record_heartbeat(&self) -> Result<(), RecordError> {
-        let mut recording = self.shared.recording.lock();
-        let spool_bytes = recording.spool_bytes;
-        recording.chain.record_system_event(&SystemEvent::Heartbeat, spool_bytes)?;
-        drop(recording);
-        self.shared.request_seal();
-        Ok(())
+    /// Returns bounds on the true time at the present reading `monotonic_time`, once the cluster has issued an anchor.
+    pub fn estimate_time(&self, monotonic_time: u64) -> Option<TimeInterval> {
+        self.shared.recording.lock().chain.estimate_time(monotonic_time)
     }
 
     /// Returns `token` with the robot's signature, which proves a fork if the entry is later changed.

@@ -44,6 +44,16 @@ impl Source {
         self.shared.update_chain(|chain, _| chain.report_loss(self.id, event_count, start_time));
     }
 
+    /// Like [`Source::report_loss`], for a relay of many senders. The missing span names the sender `name`.
+    pub fn report_named_loss(&self, name: &str, event_count: u64, start_time: i64) {
+        self.shared.update_chain(|chain, _| chain.report_named_loss(self.id, name, event_count, start_time));
+    }
+
+    /// Removes the `max_transit_ms` of the registration, before an event for which that bound does not hold.
+    pub fn withdraw_transit_bound(&self) {
+        self.shared.update_sources(|sources, _| sources.withdraw_transit_bound(self.id));
+    }
+
     /// States that each event of the source before `time` is recorded or reported as lost.
     pub fn advance_watermark(&self, time: u64) {
         self.shared.update_sources(|sources, now| sources.advance_watermark(self.id, time, now));

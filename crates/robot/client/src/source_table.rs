@@ -392,6 +392,12 @@ impl SourceTable {
         }
     }
 
+    pub fn withdraw_transit_bound(&mut self, id: SourceId) {
+        if let Some(source) = self.sources.get_mut(&id) {
+            self.is_list_changed |= source.registration.description.max_transit_ms.take().is_some();
+        }
+    }
+
     fn is_required(&self, name: &str) -> bool {
         self.required_names.iter().any(|required_name| required_name == name)
     }

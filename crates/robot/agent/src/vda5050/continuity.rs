@@ -1,43 +1,92 @@
-//! Finds the spans in which messages of one vehicle are missing or late.
+//! The watermark of one vehicle, and the spans in which its messages are missing or late.
+//!
+//! Only a state whose `headerId` follows the previous one advances the watermark without a declaration.
+//! All times are monotonic, in nanoseconds.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use cbb_client::Event;
-use jiff::Timestamp;
+use cbb_format::NANOSECONDS_PER_SECOND as SECOND;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::topic_clock::TopicClock;
+use super::sink::MessageSink;
+use super::timestamp::{MAX_DELAY_NS, Stamp};
 use super::{EventSink, MqttMessage};
 
 /// The standard requires a state at least every 30 s.
-const STATE_TIMEOUT: Duration = Duration::from_secs(35);
+const STATE_TIMEOUT_NS: i64 = 35 * SECOND;
+/// The interval between the declarations of a lasting loss.
+pub(super) const DECLARATION_INTERVAL_NS: i64 = SECOND / 2;
 /// A vehicle that shuts down can still send a state for this long after its `OFFLINE`.
-const SHUTDOWN_DURATION: Duration = Duration::from_secs(1);
-/// The topics whose delays are detected: those of the vehicle, and those of its master control.
-pub(super) const TIMED_TOPICS: [[&str; 2]; 2] = [["state", "visualization"], ["order", "instantActions"]];
+const SHUTDOWN_DURATION_NS: i64 = SECOND;
+/// A sender counts from 0 or 1.
+const MAX_FIRST_HEADER_ID: u32 = 1;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct LastHeader<Time> {
-    header_id: u32,
-    /// Its successors can have been dropped while it waited in a queue.
-    sent_after: Time,
-    /// It is from a checkpoint, so the bridge may have recorded later messages.
+/// The last message of a topic.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct LastMessage<Time> {
+    header_id: Option<u32>,
+    /// The start of the message's interval, and so of the span of a skipped successor.
+    #[serde(rename = "sent_after")]
+    earliest: Time,
+    /// The start of the interval of the last message that its `timestamp` dated. No successor was created earlier.
+    stamped_time: Option<Time>,
+    /// The vehicle has been offline since the message.
+    #[serde(default)]
+    has_ended: bool,
+    /// The message is from a checkpoint, so the bridge may have recorded later messages.
     #[serde(skip)]
     is_restored: bool,
-    /// The message before it had the same `headerId`.
     #[serde(skip)]
-    is_repeated: bool,
+    timestamp: Option<i64>,
+    /// A `timestamp` of the topic has had a fraction of a second.
+    #[serde(skip)]
+    has_fraction: bool,
+}
+
+impl LastMessage<i64> {
+    /// Returns the stamp of the next message, unless a master control has repeated an unconfirmed command unchanged.
+    fn find_new_stamp(&self, header: Header<'_>) -> Option<Stamp> {
+        let has_same_id = header.header_id.is_some() && header.header_id == self.header_id;
+        header.stamp.filter(|stamp| !has_same_id || self.timestamp != Some(stamp.true_time))
+    }
+}
+
+/// The header of a message.
+#[derive(Clone, Copy)]
+pub(super) struct Header<'a> {
+    /// The last level of the topic.
+    pub name: &'a str,
+    pub header_id: Option<u32>,
+    pub stamp: Option<Stamp>,
+}
+
+/// What a `headerId` shows about the messages since the previous one of its topic.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Succession {
+    /// No message is missing.
+    Next,
+    /// The sender has started to count, and had announced its end if it had counted before.
+    Started,
+    /// The topic's earlier numbers are unknown, or the sender has restarted without an announcement.
+    Interrupted,
+    /// Messages are missing, and their span is declared.
+    Skipped,
+    /// The `headerId` is absent or repeated.
+    Unknown,
 }
 
 /// What the next messages of a vehicle must continue. In a checkpoint, each `Time` is an age.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Continuity<Time = Instant> {
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Continuity<Time = i64> {
     /// By topic name.
-    headers: BTreeMap<String, LastHeader<Time>>,
-    /// Since when a state is expected: the last one, or the first sign of the vehicle.
-    state_expected_since: Option<Time>,
+    #[serde(rename = "headers")]
+    last_messages: BTreeMap<String, LastMessage<Time>>,
+    /// Each state from before this time is recorded or declared lost. `None` while no state is expected.
+    #[serde(rename = "state_expected_since")]
+    watermark: Option<Time>,
     /// The vehicle has announced that it sends no states.
     is_offline: bool,
     /// It did so during the present subscription, so the bridge has missed no later `ONLINE`.
@@ -45,185 +94,220 @@ pub(super) struct Continuity<Time = Instant> {
     is_offline_confirmed: bool,
     /// When that announcement arrived, unless it was a retained message.
     #[serde(skip)]
-    offline_time: Option<Instant>,
-    /// The broker has published the vehicle's last will, and no state has arrived since.
-    is_connection_broken: bool,
-    /// By topic name, because a vehicle can stamp each topic at another stage.
+    offline_time: Option<i64>,
+    /// The state timeout has passed, or the broker has published the last will. The loss is declared continuously.
+    #[serde(rename = "is_connection_broken")]
+    is_lost: bool,
+    /// Since the watermark, the vehicle has reconnected or sent a state without a new `headerId`.
     #[serde(skip)]
-    clocks: BTreeMap<String, TopicClock>,
+    can_have_lost_state: bool,
+    /// A late `timestamp` of the vehicle has been logged in this run.
+    #[serde(skip)]
+    has_logged_delay: bool,
 }
 
-impl Default for Continuity {
-    fn default() -> Self {
-        Self {
-            headers: BTreeMap::new(),
-            state_expected_since: None,
-            is_offline: false,
-            is_offline_confirmed: false,
-            offline_time: None,
-            is_connection_broken: false,
-            clocks: BTreeMap::new(),
-        }
-    }
-}
-
-impl<Time: Copy> Continuity<Time> {
+impl<Time: Copy + Default> Continuity<Time> {
     /// Returns a copy for or from a checkpoint.
-    pub fn convert_times<Other>(&self, convert: impl Fn(Time) -> Other) -> Continuity<Other> {
-        let headers = self.headers.iter().map(|(name, &LastHeader { header_id, sent_after, .. })| {
-            (
-                name.clone(),
-                LastHeader { header_id, sent_after: convert(sent_after), is_restored: true, is_repeated: false },
-            )
-        });
+    pub fn convert_times<Other: Default>(&self, convert: impl Fn(Time) -> Other) -> Continuity<Other> {
+        let convert_message =
+            |&LastMessage { header_id, earliest, stamped_time, has_ended, .. }: &LastMessage<Time>| LastMessage {
+                header_id,
+                earliest: convert(earliest),
+                stamped_time: stamped_time.map(&convert),
+                has_ended,
+                is_restored: true,
+                ..LastMessage::default()
+            };
+        let last_messages = self.last_messages.iter().map(|(name, message)| (name.clone(), convert_message(message)));
         Continuity {
-            headers: headers.collect(),
-            state_expected_since: self.state_expected_since.map(&convert),
+            last_messages: last_messages.collect(),
+            watermark: self.watermark.map(&convert),
             is_offline: self.is_offline,
-            is_offline_confirmed: false,
-            offline_time: None,
-            is_connection_broken: self.is_connection_broken,
-            clocks: BTreeMap::new(),
+            is_lost: self.is_lost,
+            ..Continuity::default()
         }
     }
 }
 
 impl Continuity {
-    /// Returns how many topics other than `name` have a `headerId`.
+    /// Returns how many topics other than `name` are tracked.
     pub fn count_other_topics(&self, name: &str) -> usize {
-        self.headers.len() - usize::from(self.headers.contains_key(name))
+        self.last_messages.len() - usize::from(self.last_messages.contains_key(name))
     }
 
-    pub fn get_state_expected_since(&self) -> Option<Instant> {
-        self.state_expected_since
+    pub fn get_watermark(&self) -> Option<i64> {
+        self.watermark
+    }
+
+    /// Notes that the span from the watermark to `time` is incomplete.
+    pub fn raise_watermark(&mut self, time: i64) {
+        self.watermark = self.watermark.map(|watermark| watermark.max(time));
     }
 
     /// Expects states from `time` on, unless the vehicle is offline.
-    pub fn expect_state(&mut self, time: Instant) {
+    pub fn expect_state(&mut self, time: i64) {
         if !self.is_offline {
-            self.state_expected_since.get_or_insert(time);
+            self.watermark.get_or_insert(time);
         }
     }
 
-    /// Returns since when states are missing, if that is evident at `time`.
-    pub fn find_silence_start(&self, time: Instant) -> Option<Instant> {
-        self.state_expected_since.filter(|since| self.is_connection_broken || time > *since + STATE_TIMEOUT)
-    }
-
-    fn end_silence(&mut self, time: Instant, sink: &mut dyn EventSink) {
-        if let Some(start_time) = self.find_silence_start(time) {
-            sink.report_loss(0, start_time);
+    /// Applies the state timeout, and returns the watermark. Every message from before `time` has been handled.
+    pub fn poll_watermark(&mut self, name: &str, time: i64, sink: &mut dyn EventSink) -> Option<i64> {
+        let watermark = self.watermark?;
+        if time - watermark > if self.is_lost { DECLARATION_INTERVAL_NS } else { STATE_TIMEOUT_NS } {
+            if !std::mem::replace(&mut self.is_lost, true) {
+                tracing::warn!(
+                    name,
+                    "no state with a new headerId arrives; check the vehicle, --interface and the broker's access \
+                     list, or publish the connectionState OFFLINE for a vehicle that is switched off"
+                );
+            }
+            sink.report_loss(name, 0, watermark);
+            self.watermark = Some(time);
         }
-        (self.state_expected_since, self.is_connection_broken) = (None, false);
+        self.watermark
     }
 
-    pub fn handle_state(&mut self, time: Instant, sink: &mut dyn EventSink) {
-        self.end_silence(time, sink);
-        self.is_offline &= self.offline_time.is_some_and(|offline_time| time <= offline_time + SHUTDOWN_DURATION);
+    /// Stops expecting states, and declares the span from the watermark if a state can be missing.
+    pub fn end_expectation(&mut self, name: &str, sink: &mut dyn EventSink) {
+        if let Some(watermark) = self.watermark.take().filter(|_| self.is_lost || self.can_have_lost_state) {
+            sink.report_loss(name, 0, watermark);
+        }
+        (self.is_lost, self.can_have_lost_state) = (false, false);
+    }
+
+    /// Prepares for the vehicle's next message, and returns the earliest time at which that message was created.
+    pub fn date_message(&mut self, header: Header<'_>, message: &MqttMessage<'_>, max_lag: Option<Duration>) -> i64 {
+        if self.is_offline {
+            self.last_messages.values_mut().for_each(|last_message| last_message.has_ended = true);
+        }
+        let previous = self.last_messages.get(header.name).copied().unwrap_or_default();
+        previous.find_new_stamp(header).map_or(message.sent_after, |stamp| {
+            let has_whole_seconds = !stamp.has_fraction() && !previous.has_fraction;
+            stamp.find_earliest_time(message, max_lag, has_whole_seconds, previous.stamped_time, previous.has_ended)
+        })
+    }
+
+    /// Declares the interval of a message that is late by its `timestamp`, in the vehicle's name.
+    pub fn declare_delay(&mut self, message: &MqttMessage<'_>, sink: &mut MessageSink<'_>) {
+        let age_ns = message.received_at - sink.earliest;
+        if sink.earliest < message.sent_after && age_ns > MAX_DELAY_NS {
+            if !std::mem::replace(&mut self.has_logged_delay, true) {
+                tracing::warn!(
+                    topic = message.topic,
+                    age_ms = age_ns / 1_000_000,
+                    "a message is late by its timestamp, so its span is incomplete; if the sender's clock is behind, \
+                     synchronize that clock or pass --max-clock-lag"
+                );
+            }
+            sink.report_loss(0, sink.earliest);
+        }
+    }
+
+    /// Advances the watermark as far as a state with `succession` shows.
+    pub fn handle_state(&mut self, succession: Succession, sink: &mut MessageSink<'_>) {
+        let (earliest, received_at) = (sink.earliest, sink.received_at);
+        self.is_offline &= self.offline_time.is_some_and(|time| received_at <= time + SHUTDOWN_DURATION_NS);
         self.is_offline_confirmed &= self.is_offline;
-        self.expect_state(time);
-    }
-
-    /// Declares the span of a message that took longer to arrive than earlier ones of the topic `name`. A step of the
-    /// vehicle's clock looks the same, so the message is not dated back.
-    pub fn check_timestamp(&mut self, name: &str, timestamp: Timestamp, arrival: Instant, sink: &mut dyn EventSink) {
-        // The first message of a topic is compared with its sender's other topic.
-        if !self.clocks.contains_key(name)
-            && let Some(topics) = TIMED_TOPICS.iter().find(|topics| topics.contains(&name))
-            && let Some(other_clock) = topics.iter().find_map(|topic| self.clocks.get(*topic))
-            && let Some(expected_arrival) = other_clock.detect_delay_of_other_topic(timestamp, arrival)
-        {
-            sink.report_loss(0, expected_arrival);
+        if succession == Succession::Unknown {
+            self.can_have_lost_state = true;
+            return self.expect_state(earliest);
         }
-        let clock = self.clocks.entry(name.into()).or_insert_with(|| TopicClock::new(timestamp, arrival));
-        if let Some(expected_arrival) = clock.detect_initial_delay(timestamp, arrival) {
-            sink.report_loss(0, expected_arrival);
-        }
-        // A master control repeats an unconfirmed command unchanged.
-        let is_repeated =
-            self.headers.get(name).is_some_and(|header| header.is_repeated) && clock.timestamp == timestamp;
-        if !is_repeated && let Some(expected_arrival) = clock.detect_delay(timestamp, arrival) {
-            sink.report_loss(0, expected_arrival);
-        }
+        let previous_watermark = self.watermark.unwrap_or(i64::MIN);
+        self.can_have_lost_state = succession == Succession::Interrupted;
+        self.end_expectation(sink.vehicle, sink.sink);
+        // The interval of a late state is declared.
+        let is_late = received_at - earliest > MAX_DELAY_NS;
+        self.expect_state(previous_watermark.max(if is_late { received_at } else { earliest }));
     }
 
     pub fn end_subscription(&mut self) {
         self.is_offline_confirmed = false;
     }
 
-    pub fn handle_connection(&mut self, connection_state: &Value, message: &MqttMessage<'_>, sink: &mut dyn EventSink) {
-        let time = message.received_at;
+    pub fn handle_connection(
+        &mut self,
+        connection_state: &Value,
+        message: &MqttMessage<'_>,
+        sink: &mut MessageSink<'_>,
+    ) {
         match connection_state.as_str() {
-            Some("ONLINE") => (self.is_offline, self.is_offline_confirmed) = (false, false),
+            Some("ONLINE") => {
+                (self.is_offline, self.is_offline_confirmed) = (false, false);
+                self.can_have_lost_state |= self.watermark.is_some() && !message.is_retained;
+            }
             Some("OFFLINE" | "HIBERNATING") => {
-                // The clock of a vehicle that is switched off may stand still.
-                self.clocks.clear();
-                self.end_silence(time, sink);
+                self.end_expectation(sink.vehicle, sink.sink);
                 (self.is_offline, self.is_offline_confirmed) = (true, true);
-                self.offline_time = (!message.is_retained).then_some(time);
+                self.offline_time = (!message.is_retained).then_some(message.received_at);
             }
             // The vehicle continues its order, and its states are lost.
             Some("CONNECTIONBROKEN" | "CONNECTION_BROKEN") if !self.is_offline_confirmed => {
-                (self.is_connection_broken, self.is_offline) = (true, false);
-                sink.report_loss(0, *self.state_expected_since.get_or_insert(time));
+                (self.is_lost, self.is_offline) = (true, false);
+                sink.report_loss(0, *self.watermark.get_or_insert(message.sent_after));
+                self.raise_watermark(message.received_at);
             }
             _ => {}
         }
     }
 
-    /// Whether `header_id` shows that no message of the topic `name` is missing since the previous one.
-    pub fn is_next_header_id(&self, name: &str, header_id: Option<u32>) -> bool {
-        self.headers.get(name).is_some_and(|previous| Some(previous.header_id.wrapping_add(1)) == header_id)
-    }
-
-    /// Compares the `headerId` of a message of the topic `name` with the previous one.
-    /// Returns whether messages are missing between them.
-    pub fn check_header_id(
-        &mut self,
-        name: &str,
-        header_id: Option<u32>,
-        sent_after: Instant,
-        template: &Event<'_>,
-        sink: &mut dyn EventSink,
-    ) -> bool {
+    /// Compares the `headerId` of a message with the previous one of its topic, and declares what is missing.
+    pub fn check_header(&mut self, header: Header<'_>, template: &Event<'_>, sink: &mut MessageSink<'_>) -> Succession {
+        let Header { name, header_id, stamp } = header;
+        let previous = self.last_messages.get(name).copied().unwrap_or_default();
+        if header_id.is_some() || stamp.is_some() || previous.header_id.is_some() {
+            let last_message = LastMessage {
+                // A message without a `headerId` has arrived, so its number is not missing.
+                header_id: header_id.or(previous.header_id.map(|previous_id| previous_id.wrapping_add(1))),
+                earliest: if header_id.is_some() || stamp.is_some() { sink.earliest } else { previous.earliest },
+                stamped_time: previous.find_new_stamp(header).map(|_| sink.earliest).or(previous.stamped_time),
+                timestamp: stamp.map(|stamp| stamp.true_time),
+                has_fraction: previous.has_fraction || stamp.is_some_and(Stamp::has_fraction),
+                has_ended: false,
+                is_restored: previous.is_restored && header_id.is_none(),
+            };
+            self.last_messages.insert(name.into(), last_message);
+        }
         let Some(header_id) = header_id else {
-            // The message arrived, so its number is not missing.
-            self.headers.get_mut(name).into_iter().for_each(|it| it.header_id = it.header_id.wrapping_add(1));
-            return false;
+            return Succession::Unknown;
         };
-        let is_repeated = self.headers.get(name).is_some_and(|previous| previous.header_id == header_id);
-        let Some(previous) =
-            self.headers.insert(name.into(), LastHeader { header_id, sent_after, is_restored: false, is_repeated })
-        else {
-            return false;
+        let is_first_id = header_id <= MAX_FIRST_HEADER_ID;
+        let Some(previous_id) = previous.header_id else {
+            return if is_first_id { Succession::Started } else { Succession::Interrupted };
         };
-        let previous_id = previous.header_id;
-        let (event_type, details) = match header_id.checked_sub(previous_id) {
-            Some(0 | 1) => return false,
+        let start_time = match self.watermark.filter(|_| name == "state") {
+            // The checkpoint can be older than the last signed watermark, from which the restart is incomplete.
+            Some(watermark) if previous.is_restored && !previous.has_ended => watermark,
+            watermark => previous.earliest.min(watermark.unwrap_or(i64::MAX)),
+        };
+        let (event_type, details, succession) = match header_id.checked_sub(previous_id) {
+            Some(0) => return Succession::Unknown,
+            _ if header_id == previous_id.wrapping_add(1) => return Succession::Next,
             Some(_) if previous.is_restored => {
-                sink.report_loss(0, previous.sent_after);
-                return true;
+                sink.report_loss(0, start_time);
+                return Succession::Skipped;
             }
             Some(distance) => {
                 let (first_id, last_id, count) = (previous_id + 1, header_id - 1, distance - 1);
-                sink.report_loss(count.into(), previous.sent_after);
-                (
-                    "vda5050.dropped",
-                    json!({"topic": name, "firstHeaderId": first_id, "lastHeaderId": last_id, "count": count}),
-                )
+                sink.report_loss(count.into(), start_time);
+                let details =
+                    json!({"topic": name, "firstHeaderId": first_id, "lastHeaderId": last_id, "count": count});
+                ("vda5050.dropped", details, Succession::Skipped)
             }
-            None if previous_id == u32::MAX && header_id == 0 => return false,
             None => {
-                // A sender starts at 0 or 1.
-                if header_id > 1 {
-                    sink.report_loss(0, previous.sent_after);
-                } else {
-                    self.clocks.remove(name);
-                }
-                ("vda5050.header_reset", json!({"topic": name, "previousHeaderId": previous_id, "headerId": header_id}))
+                let succession = match (is_first_id, previous.has_ended) {
+                    (true, true) => Succession::Started,
+                    (true, false) => Succession::Interrupted,
+                    (false, _) => {
+                        sink.report_loss(0, start_time);
+                        Succession::Skipped
+                    }
+                };
+                let details = json!({"topic": name, "previousHeaderId": previous_id, "headerId": header_id});
+                ("vda5050.header_reset", details, succession)
             }
         };
         sink.record_event(&Event { event_type, payload: details.to_string().as_bytes(), ..*template });
-        header_id > 1
+        succession
     }
 }

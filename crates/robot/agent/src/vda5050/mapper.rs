@@ -1,17 +1,21 @@
 //! Turns VDA 5050 messages into events, and notices those that did not arrive. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Instant;
+use std::time::Duration;
 
-use cbb_client::Event;
+use cbb_client::{Event, EventTime};
 use cbb_format::limits::{MAX_NAME_BYTES, MAX_PAYLOAD_BYTES};
 use cbb_format::{Citation, Name, Pose, Token};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::continuity::{Continuity, TIMED_TOPICS};
+use super::continuity::{Continuity, Header, Succession};
 use super::document::{parse_document, read_integer};
+use super::sink::{EventSink, MessageSink};
+use super::timestamp::{MAX_DELAY_NS, STAMPED_TOPICS, Stamp};
 
+/// The name of the bridge's source, and so of each loss that concerns all vehicles.
+pub(super) const SOURCE_NAME: &str = "vda5050";
 const MAX_VEHICLE_COUNT: usize = 16_384;
 const MAX_TOPICS_PER_VEHICLE: usize = 16;
 /// Keeps the source, the subject and the event type that a topic yields within the limit of a name.
@@ -49,18 +53,12 @@ pub struct MqttMessage<'a> {
     pub payload: &'a [u8],
     /// The broker stored it before the bridge subscribed, so its age is unknown.
     pub is_retained: bool,
-    /// The broker queued it for the bridge after this time.
-    pub sent_after: Instant,
-    /// When the bridge received it.
-    pub received_at: Instant,
-}
-
-/// Where the mapper's results go.
-pub trait EventSink {
-    /// Records `event`, and returns its token if one is available.
-    fn record_event(&mut self, event: &Event<'_>) -> Option<Token>;
-    /// Declares `message_count` messages as lost after `start_time`. 0 is an unknown number.
-    fn report_loss(&mut self, message_count: u64, start_time: Instant);
+    /// The broker queued it for the bridge after this monotonic time, in nanoseconds.
+    pub sent_after: i64,
+    /// The monotonic time at which the bridge received it.
+    pub received_at: i64,
+    /// True time less monotonic time.
+    pub clock_offset: i64,
 }
 
 /// The `orderId` and the `orderUpdateId`.
@@ -97,14 +95,14 @@ pub(super) struct Alarms {
 impl Vehicle {
     /// Matches `key` when a state first reports it. If the order was sent several times by then,
     /// or not yet, the bridge cannot know which message the vehicle received and cites none.
-    fn match_order(&mut self, key: OrderKey, sink: &mut dyn EventSink) -> Option<Token> {
+    fn match_order(&mut self, key: OrderKey, sink: &mut MessageSink<'_>) -> Option<Token> {
         if self.reported_order.as_ref().is_none_or(|(reported, _)| *reported != key) {
             let mut candidates = self.orders.iter().filter(|(order, _)| *order == key);
-            let token = match (candidates.next(), candidates.next(), self.continuity.get_state_expected_since()) {
+            let token = match (candidates.next(), candidates.next(), self.continuity.get_watermark()) {
                 (Some((_, token)), None, _) => *token,
-                (None, _, Some(previous_state_time)) if self.reported_order.is_some() && !key.0.is_empty() => {
+                (None, _, Some(watermark)) if self.reported_order.is_some() && !key.0.is_empty() => {
                     // The vehicle has accepted an order that the broker did not deliver to the bridge.
-                    sink.report_loss(1, previous_state_time);
+                    sink.report_loss(1, watermark);
                     None
                 }
                 _ => None,
@@ -138,7 +136,7 @@ impl Vehicle {
 }
 
 impl Alarms {
-    fn record_state_changes(&mut self, state: &Value, template: &Event<'_>, sink: &mut dyn EventSink) {
+    fn record_state_changes(&mut self, state: &Value, template: &Event<'_>, sink: &mut MessageSink<'_>) {
         let mut record_change = |event_type, payload: &str, urgent| {
             sink.record_event(&Event { event_type, payload: payload.as_bytes(), urgent, ..*template });
         };
@@ -168,15 +166,26 @@ impl Alarms {
 }
 
 /// The state that the bridge keeps about each vehicle.
-#[derive(Default)]
 pub struct MessageMapper {
     vehicles: BTreeMap<Name, Vehicle>,
-    has_heard_state: bool,
+    /// Stands for the unknown vehicles until a message shows that the broker lets the bridge read about any vehicle.
+    first_vehicle: Continuity,
+    max_clock_lag: Option<Duration>,
+    /// The highest watermark that was returned.
+    watermark: i64,
 }
 
 impl MessageMapper {
+    /// Creates the mapper of a run that starts at the monotonic time `start_time`. A `timestamp` that is at most
+    /// `max_clock_lag` older than a prompt one is no delay. `None` tolerates any lag.
+    pub fn new(start_time: i64, max_clock_lag: Option<Duration>) -> Self {
+        let mut first_vehicle = Continuity::default();
+        first_vehicle.expect_state(start_time);
+        Self { vehicles: BTreeMap::new(), first_vehicle, max_clock_lag, watermark: start_time }
+    }
+
     /// Expects states of `vehicle` from `time` on, unless it is offline.
-    pub fn expect_vehicle(&mut self, vehicle: &str, time: Instant) {
+    pub fn expect_vehicle(&mut self, vehicle: &str, time: i64) {
         self.vehicles.entry(vehicle.into()).or_default().continuity.expect_state(time);
     }
 
@@ -203,19 +212,35 @@ impl MessageMapper {
         self.vehicles.values_mut().for_each(Vehicle::mark_orders_ambiguous);
     }
 
-    /// Whether a state has arrived. Until then, nothing shows that the broker lets the bridge read any.
-    pub fn has_heard_state(&self) -> bool {
-        self.has_heard_state
+    /// Returns the number of vehicles whose states are expected.
+    pub(super) fn count_expected_vehicles(&self) -> usize {
+        self.vehicles.values().filter(|vehicle| vehicle.continuity.get_watermark().is_some()).count()
     }
 
-    /// Returns the vehicle whose state is most overdue at `time`, and since when it is expected.
-    /// A broker's access list withholds messages without telling the subscriber.
-    pub fn find_silent_vehicle(&self, time: Instant) -> Option<(&str, Instant)> {
-        let silent = self
-            .vehicles
-            .iter()
-            .filter_map(|(name, it)| Some((name.as_str(), it.continuity.find_silence_start(time)?)));
-        silent.min_by_key(|(_, since)| *since)
+    fn iter_continuities(&mut self) -> impl Iterator<Item = (&str, &mut Continuity)> {
+        let vehicles = self.vehicles.iter_mut().map(|(name, vehicle)| (name.as_str(), &mut vehicle.continuity));
+        vehicles.chain([(SOURCE_NAME, &mut self.first_vehicle)])
+    }
+
+    /// Declares the silent vehicles as lost, and returns a time before which each state is recorded or declared lost.
+    /// Every message that the broker sent before `confirmed_time` has been mapped.
+    pub fn poll_watermark(&mut self, confirmed_time: i64, sink: &mut dyn EventSink) -> i64 {
+        let poll_vehicle =
+            |(name, continuity): (_, &mut Continuity)| continuity.poll_watermark(name, confirmed_time, sink);
+        // The first state of a vehicle that is not expected yet can be dated back by `MAX_DELAY_NS`.
+        let watermark = self.iter_continuities().filter_map(poll_vehicle).fold(confirmed_time - MAX_DELAY_NS, i64::min);
+        self.watermark = self.watermark.max(watermark);
+        self.watermark
+    }
+
+    /// Declares the span from the watermark to `time`, at which the bridge has no subscription. `time` is then the watermark.
+    pub fn declare_outage(&mut self, time: i64, sink: &mut dyn EventSink) {
+        let mut start_time = std::mem::replace(&mut self.watermark, time);
+        for (_, continuity) in self.iter_continuities() {
+            start_time = start_time.min(continuity.get_watermark().unwrap_or(i64::MAX));
+            continuity.raise_watermark(time);
+        }
+        sink.report_loss(SOURCE_NAME, 0, start_time);
     }
 
     /// Records the message unchanged, and the events derived from each of its valid fields.
@@ -226,15 +251,17 @@ impl MessageMapper {
         let parts = split_topic(topic);
         let subject = parts.map(|(vehicle, _)| Name::from(vehicle));
         let source = Some(&topic[..topic.floor_char_boundary(MAX_NAME_BYTES)]);
-        let event = Event { payload, subjects: subject.as_slice(), source, observed: true, ..Event::default() };
+        let (subjects, redelivered) = (subject.as_slice(), message.is_retained);
+        let event = Event { payload, subjects, source, observed: true, redelivered, ..Event::default() };
         let result =
             parts.ok_or(MapError::Topic).and_then(|parts| self.map_valid_message(parts, message, &event, sink));
         if result.is_err() {
             let event_type = if message.is_retained { "vda5050.redelivered.invalid" } else { "vda5050.invalid" };
-            sink.record_event(&Event { event_type, ..event });
-            if !message.is_retained && parts.is_some_and(|(_, name)| name == "state") {
+            let time = EventTime::Stamped { earliest: message.sent_after, latest: message.received_at };
+            sink.record_event(&Event { event_type, ..event }, time);
+            if let Some((vehicle, "state")) = parts.filter(|_| !message.is_retained) {
                 // Its pose, its errors and its safety state are missing.
-                sink.report_loss(0, message.received_at);
+                sink.report_loss(vehicle, 0, message.sent_after);
             }
         }
         result
@@ -263,12 +290,23 @@ impl MessageMapper {
         let update_id = &document["orderUpdateId"];
         let update_id = read_integer(update_id).map_or_else(|| update_id.clone(), Value::from);
         let order = document["orderId"].as_str().map(|id| (id.to_owned(), update_id));
+        let is_stamped = STAMPED_TOPICS.contains(&name) && !message.is_retained;
+        let stamp = Stamp::read(&document, &message).filter(|_| is_stamped);
+        if is_stamped && !stamp.is_some_and(|stamp| stamp.bounds_transit(&message)) {
+            sink.withdraw_transit_bound();
+        }
+        let header = Header { name, header_id: read_integer(&document["headerId"]), stamp };
+        let earliest = vehicle.continuity.date_message(header, &message, self.max_clock_lag);
+        let sink = &mut MessageSink { sink, vehicle: vehicle_name, earliest, received_at: message.received_at };
+        vehicle.continuity.declare_delay(&message, sink);
         if name == "connection" {
             vehicle.continuity.handle_connection(&document["connectionState"], &message, sink);
         }
-        let is_sign_of_life = matches!(name, "connection" | "visualization" | "order" | "instantActions");
-        if is_sign_of_life && (name == "connection" || !message.is_retained) {
-            vehicle.continuity.expect_state(message.received_at);
+        if name == "connection" || is_stamped {
+            self.first_vehicle.end_expectation(SOURCE_NAME, sink.sink);
+            if name != "state" {
+                vehicle.continuity.expect_state(message.sent_after);
+            }
         }
         if message.is_retained {
             // Its position and its safety state may be long outdated.
@@ -278,28 +316,24 @@ impl MessageMapper {
         }
 
         // The broker sends `connection` as a last will, with an outdated `headerId`.
-        if name != "connection" {
-            let header_id = read_integer(&document["headerId"]);
-            let is_next = vehicle.continuity.is_next_header_id(name, header_id);
-            let has_loss = vehicle.continuity.check_header_id(name, header_id, message.sent_after, event, sink);
-            if has_loss && name == "order" {
+        let succession = if name == "connection" {
+            Succession::Unknown
+        } else {
+            vehicle.continuity.check_header(header, event, sink)
+        };
+        if name == "order" && succession != Succession::Next {
+            if succession == Succession::Skipped {
                 vehicle.mark_orders_ambiguous();
             }
-            let follows_unknown_message = !vehicle.has_reported_state && header_id.is_some_and(|id| id > 0);
-            vehicle.can_have_missed_order |=
-                name == "order" && !is_next && (vehicle.can_have_missed_message || follows_unknown_message);
+            let follows_unknown_message = !vehicle.has_reported_state && header.header_id.is_some_and(|id| id > 0);
+            vehicle.can_have_missed_order |= vehicle.can_have_missed_message || follows_unknown_message;
         }
         let event = Event { event_type: &format!("vda5050.{name}"), pose: read_pose(&document), ..*event };
-        if TIMED_TOPICS.as_flattened().contains(&name)
-            && let Some(timestamp) = document["timestamp"].as_str().and_then(|text| text.parse().ok())
-        {
-            vehicle.continuity.check_timestamp(name, timestamp, message.received_at, sink);
-        }
         if name == "state" {
             let citation = order.and_then(|key| vehicle.match_order(key, sink)).map(Citation::from);
-            vehicle.continuity.handle_state(message.received_at, sink);
+            vehicle.continuity.handle_state(succession, sink);
             (vehicle.can_have_missed_message, vehicle.can_have_missed_order) = (false, false);
-            (self.has_heard_state, vehicle.has_reported_state) = (true, true);
+            vehicle.has_reported_state = true;
             let citation = sink.record_event(&Event { citations: citation.as_slice(), ..event }).map(Citation::from);
             vehicle.alarms.record_state_changes(&document, &Event { citations: citation.as_slice(), ..event }, sink);
         } else {

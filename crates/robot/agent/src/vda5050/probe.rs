@@ -1,9 +1,11 @@
 //! Bounds how long ago the broker sent a message. Keep-alive pings are too rare for that.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rumqttc::AsyncClient;
+
+use super::read_clock;
 
 /// It leaves most of [`cbb_client::MAX_EVENT_DELAY`] for the round trip.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -14,17 +16,17 @@ const PROBE_FILTER: &str = "cbb/probe";
 
 /// The requests to the broker, which answers them on the stream that carries its messages.
 pub(super) struct DelayProbe {
-    /// The broker sent each packet that is still unread after this time.
-    pub confirmed_time: Instant,
-    subscription_time: Instant,
+    /// The broker sent each packet that is still unread after this monotonic time.
+    pub confirmed_time: i64,
+    subscription_time: i64,
     /// The requests that the client has not yet given a packet identifier.
-    unsent_times: VecDeque<Instant>,
-    unanswered: VecDeque<(u16, Instant)>,
+    unsent_times: VecDeque<i64>,
+    unanswered: VecDeque<(u16, i64)>,
 }
 
 impl DelayProbe {
     pub fn new() -> Self {
-        let now = Instant::now();
+        let now = read_clock();
         Self { confirmed_time: now, subscription_time: now, unsent_times: VecDeque::new(), unanswered: VecDeque::new() }
     }
 
@@ -38,7 +40,7 @@ impl DelayProbe {
     }
 
     pub fn send_request(&mut self, client: &AsyncClient) {
-        let time = Instant::now();
+        let time = read_clock();
         if client.try_unsubscribe(PROBE_FILTER).is_ok() {
             self.unsent_times.push_back(time);
         }
@@ -51,7 +53,7 @@ impl DelayProbe {
     }
 
     /// Returns since when the broker can have dropped messages, if it has dropped the response to an earlier request.
-    pub fn handle_response(&mut self, packet_id: u16) -> Option<Instant> {
+    pub fn handle_response(&mut self, packet_id: u16) -> Option<i64> {
         let index = self.unanswered.iter().position(|(id, _)| *id == packet_id)?;
         let previous_time = std::mem::replace(&mut self.confirmed_time, self.unanswered[index].1);
         self.unanswered.drain(..=index);

@@ -1,17 +1,19 @@
 //! The bridge's MQTT session.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use cbb_client::{Arrival, Event, InputState, Omissions, Robot};
-use cbb_format::Token;
+use cbb_client::{Event, EventTime, Robot};
 use rumqttc::{AsyncClient, MqttOptions, Outgoing, Packet, QoS, SubscribeReasonCode, TlsConfiguration, Transport};
 use serde_json::json;
 
 use super::checkpoint::PersistentMapper;
+use super::continuity::DECLARATION_INTERVAL_NS;
+use super::mapper::SOURCE_NAME;
 use super::probe::{DelayProbe, PACKET_ID_COUNT, PROBE_INTERVAL};
-use super::{EventSink, MqttMessage};
-use crate::{AgentError, Recorder};
+use super::source::BridgeSource;
+use super::{EventSink, MqttMessage, read_clock};
+use crate::AgentError;
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -38,167 +40,144 @@ pub struct BridgeOptions {
     pub vehicles: Vec<String>,
     /// The recorder's directory, in which the bridge keeps the vehicles' last `headerId`s.
     pub robot_directory: PathBuf,
+    /// How far a sender's clock may be behind true time without making its messages late. `None` is any amount.
+    pub max_clock_lag: Option<Duration>,
 }
 
-struct RobotSink<'a> {
-    robot: &'a Robot,
-    probe: DelayProbe,
+/// A running robot whose only source is an MQTT broker.
+pub struct Bridge {
+    options: BridgeOptions,
+    source: BridgeSource,
+    state: PersistentMapper,
 }
 
-impl EventSink for RobotSink<'_> {
-    fn record_event(&mut self, event: &Event<'_>) -> Option<Token> {
-        let mut omissions = Omissions::default();
-        let latest = self.robot.get_monotonic_time();
-        let earliest = latest.saturating_sub(self.probe.confirmed_time.elapsed().as_nanos() as u64);
-        let result = self.robot.record_received(event, Arrival { earliest, latest }, &mut omissions);
-        match &result {
-            Err(error) => tracing::error!(source = ?event.source, %error, "cannot record a message"),
-            Ok(_) if omissions.is_empty() => {}
-            Ok(_) => tracing::error!(source = ?event.source, %omissions, "recorded a message in part"),
+impl Bridge {
+    /// Starts a boot of the robot in `options.robot_directory` on the current runtime. The span since the previous
+    /// boot is an unclean restart. Shut the robot down after dropping the bridge.
+    pub fn open(options: BridgeOptions) -> Result<(Self, Robot), AgentError> {
+        let start_time = read_clock();
+        let (source, robot) = BridgeSource::open(&options.robot_directory, start_time, options.max_clock_lag)?;
+        let mut state = PersistentMapper::open(&options.robot_directory, start_time, options.max_clock_lag);
+        options.vehicles.iter().for_each(|vehicle| state.mapper.expect_vehicle(vehicle, start_time));
+        Ok((Self { options, source, state }, robot))
+    }
+
+    /// Records the broker's traffic until the future is dropped or the broker refuses the bridge.
+    ///
+    /// Each connection and disconnection is recorded as `vda5050.broker`. The bridge is incomplete from its watermark
+    /// before each failure until its next subscription, while a vehicle is lost, and while messages arrive late.
+    pub async fn run(self) -> AgentError {
+        let Self { options, mut source, mut state } = self;
+        let mut mqtt_options = MqttOptions::new(&options.client_id, &options.host, options.port);
+        mqtt_options.set_keep_alive(KEEP_ALIVE_INTERVAL).set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
+        mqtt_options.set_inflight(PACKET_ID_COUNT);
+        if let Some((user_name, password)) = options.credentials {
+            mqtt_options.set_credentials(user_name, password);
         }
-        Some(result.ok()?.token)
-    }
-
-    fn report_loss(&mut self, message_count: u64, start_time: Instant) {
-        self.robot.report_dropped_events(message_count, start_time.elapsed().max(Duration::from_nanos(1)));
-    }
-}
-
-/// Records the broker's traffic until the future is dropped or the broker refuses the bridge.
-///
-/// Each connection and disconnection is recorded as `vda5050.broker`. The bridge is incomplete
-/// from the broker's last packet before each failure until its next subscription, while
-/// the states of a vehicle that is not offline do not arrive, and while messages arrive late.
-pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentError {
-    let Some(robot) = recorder.get_embedded_robot() else {
-        return AgentError::Refused("the bridge needs its own robot directory, not an agent's socket".into());
-    };
-    robot.set_input_state(InputState::Lost);
-    let mut mqtt_options = MqttOptions::new(&options.client_id, &options.host, options.port);
-    mqtt_options.set_keep_alive(KEEP_ALIVE_INTERVAL).set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
-    mqtt_options.set_inflight(PACKET_ID_COUNT);
-    if let Some((user_name, password)) = options.credentials {
-        mqtt_options.set_credentials(user_name, password);
-    }
-    if let Some(ca) = options.ca_certificates {
-        mqtt_options.set_transport(Transport::Tls(TlsConfiguration::Simple { ca, alpn: None, client_auth: None }));
-    }
-    let list_filters = |index: usize| -> Vec<_> {
-        let paths = options.interfaces.iter().map(|interface| format!("{interface}/{}", TOPIC_FILTERS[index]));
-        // With acknowledgements, a broker holds messages back, and the responses to probes overtake them.
-        paths.map(|path| rumqttc::SubscribeFilter::new(path, QoS::AtMostOnce)).collect()
-    };
-    let (client, mut event_loop) = AsyncClient::new(mqtt_options, 16);
-    // A probe must not wait for the acknowledgement of an earlier packet.
-    event_loop.network_options.set_tcp_nodelay(true);
-    let mut state = PersistentMapper::open(&options.robot_directory);
-    options.vehicles.iter().for_each(|vehicle| state.mapper.expect_vehicle(vehicle, Instant::now()));
-    let mut sink = RobotSink { robot, probe: DelayProbe::new() };
-    let mut probe_timer = tokio::time::interval(PROBE_INTERVAL);
-    probe_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let (mut is_subscribed, mut filter_index, mut silence) = (false, 0, None);
-    let mut has_warned = false;
-    loop {
-        // A cancelled poll would lose packets.
-        let mut poll = std::pin::pin!(event_loop.poll());
-        let result = loop {
-            tokio::select! {
-                biased;
-                _ = probe_timer.tick(), if is_subscribed => sink.probe.send_request(&client),
-                result = &mut poll => break result,
-            }
+        if let Some(ca) = options.ca_certificates {
+            mqtt_options.set_transport(Transport::Tls(TlsConfiguration::Simple { ca, alpn: None, client_auth: None }));
+        }
+        let list_filters = |index: usize| -> Vec<_> {
+            let paths = options.interfaces.iter().map(|interface| format!("{interface}/{}", TOPIC_FILTERS[index]));
+            // With acknowledgements, a broker holds messages back, and the responses to probes overtake them.
+            paths.map(|path| rumqttc::SubscribeFilter::new(path, QoS::AtMostOnce)).collect()
         };
-        let broker_state = match result {
-            Ok(rumqttc::Event::Incoming(Packet::Publish(message))) => {
-                let (topic, payload, is_retained) = (&message.topic, &message.payload, message.retain);
-                let (sent_after, received_at) = (sink.probe.confirmed_time, Instant::now());
-                let message = MqttMessage { topic, payload, is_retained, sent_after, received_at };
-                if let Err(error) = state.mapper.map_message(message, &mut sink) {
-                    tracing::warn!(?topic, %error, "recorded a message as vda5050.invalid");
-                }
-                continue;
-            }
-            Ok(rumqttc::Event::Incoming(Packet::SubAck(response)))
-                if !response.return_codes.contains(&SubscribeReasonCode::Failure) =>
-            {
-                tracing::info!(host = options.host, port = options.port, "subscribed to the broker");
-                is_subscribed = true;
-                sink.probe.confirm_subscription();
-                json!({"connected": true})
-            }
-            Ok(rumqttc::Event::Incoming(packet @ (Packet::ConnAck(_) | Packet::SubAck(_)))) => {
-                filter_index = if matches!(packet, Packet::ConnAck(_)) { 0 } else { filter_index + 1 };
-                if filter_index == TOPIC_FILTERS.len() {
-                    return AgentError::Refused(format!("the broker refused the subscription {:?}", list_filters(0)));
-                }
-                sink.probe.start_subscription();
-                if let Err(error) = client.try_subscribe_many(list_filters(filter_index)) {
-                    return AgentError::Refused(format!("cannot subscribe to {:?}: {error}", list_filters(0)));
-                }
-                continue;
-            }
-            Ok(rumqttc::Event::Outgoing(Outgoing::Unsubscribe(packet_id))) => {
-                sink.probe.assign_packet_id(packet_id);
-                continue;
-            }
-            Ok(rumqttc::Event::Incoming(Packet::UnsubAck(response))) if is_subscribed => {
-                if let Some(start_time) = sink.probe.handle_response(response.pkid) {
-                    tracing::warn!("the broker has dropped packets; raise its limit of queued messages");
-                    sink.report_loss(0, start_time);
-                    state.mapper.handle_missed_messages();
-                }
-                state.save_periodically();
-                match state.mapper.find_silent_vehicle(Instant::now()) {
-                    Some((vehicle, since)) if silence.as_ref().is_none_or(|(known_since, _)| *known_since != since) => {
-                        tracing::warn!(
-                            vehicle,
-                            "no state arrives; check the vehicle and the broker's access list, \
-                             or publish the connectionState OFFLINE for a vehicle that is switched off"
-                        );
-                        sink.report_loss(0, since);
-                        silence = Some((since, robot.report_lost_input()));
+        let (client, mut event_loop) = AsyncClient::new(mqtt_options, 16);
+        // A probe must not wait for the acknowledgement of an earlier packet.
+        event_loop.network_options.set_tcp_nodelay(true);
+        let mut probe = DelayProbe::new();
+        let mut probe_timer = tokio::time::interval(PROBE_INTERVAL);
+        probe_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let (mut is_subscribed, mut filter_index, mut next_declaration_time) = (false, 0, 0);
+        loop {
+            // A cancelled poll would lose packets.
+            let mut poll = std::pin::pin!(event_loop.poll());
+            let result = loop {
+                tokio::select! {
+                    biased;
+                    _ = probe_timer.tick() => {
+                        let now = read_clock();
+                        if is_subscribed {
+                            probe.send_request(&client);
+                        } else if now >= next_declaration_time {
+                            state.mapper.declare_outage(now, &mut source);
+                            source.advance_watermark(now);
+                            next_declaration_time = now + DECLARATION_INTERVAL_NS;
+                        }
                     }
-                    Some(_) => {}
-                    None => silence = None,
+                    result = &mut poll => break result,
                 }
-                continue;
-            }
-            Ok(rumqttc::Event::Incoming(Packet::PingResp)) => {
-                if state.mapper.has_heard_state() {
-                    // A full spool refuses it, and the overflow entry will account for that span.
-                    let _ = robot.record_heartbeat();
-                } else if !std::mem::replace(&mut has_warned, true) {
-                    tracing::warn!("no state has arrived yet; check --interface and the broker's access list");
-                }
-                continue;
-            }
-            Ok(_) => continue,
-            Err(rumqttc::ConnectionError::ConnectionRefused(code))
-                if code != rumqttc::ConnectReturnCode::ServiceUnavailable =>
-            {
-                return AgentError::Refused(format!("the broker refused the connection: {code:?}"));
-            }
-            Err(error) => {
-                tracing::warn!(host = options.host, port = options.port, %error, "no connection to the broker");
-                robot.set_input_state(InputState::Lost);
-                if !std::mem::take(&mut is_subscribed) {
-                    tokio::time::sleep(RECONNECT_DELAY).await;
+            };
+            let broker_state = match result {
+                Ok(rumqttc::Event::Incoming(Packet::Publish(message))) => {
+                    let (topic, payload, is_retained) = (&message.topic, &message.payload, message.retain);
+                    let (sent_after, received_at) = (probe.confirmed_time, read_clock());
+                    let clock_offset = source.estimate_clock_offset();
+                    let message = MqttMessage { topic, payload, is_retained, sent_after, received_at, clock_offset };
+                    if let Err(error) = state.mapper.map_message(message, &mut source) {
+                        tracing::warn!(?topic, %error, "recorded a message as vda5050.invalid");
+                    }
                     continue;
                 }
-                state.mapper.end_subscription();
-                sink.report_loss(0, sink.probe.confirmed_time);
-                json!({"connected": false, "cause": error.to_string()})
-            }
-        };
-        let payload = broker_state.to_string();
-        sink.record_event(&Event {
-            event_type: "vda5050.broker",
-            payload: payload.as_bytes(),
-            observed: true,
-            ..Event::default()
-        });
-        if is_subscribed {
-            robot.set_input_state(InputState::Connected);
+                Ok(rumqttc::Event::Incoming(Packet::SubAck(response)))
+                    if !response.return_codes.contains(&SubscribeReasonCode::Failure) =>
+                {
+                    tracing::info!(host = options.host, port = options.port, "subscribed to the broker");
+                    is_subscribed = true;
+                    probe.confirm_subscription();
+                    json!({"connected": true})
+                }
+                Ok(rumqttc::Event::Incoming(packet @ (Packet::ConnAck(_) | Packet::SubAck(_)))) => {
+                    filter_index = if matches!(packet, Packet::ConnAck(_)) { 0 } else { filter_index + 1 };
+                    if filter_index == TOPIC_FILTERS.len() {
+                        return AgentError::Refused(format!(
+                            "the broker refused the subscription {:?}",
+                            list_filters(0)
+                        ));
+                    }
+                    probe.start_subscription();
+                    if let Err(error) = client.try_subscribe_many(list_filters(filter_index)) {
+                        return AgentError::Refused(format!("cannot subscribe to {:?}: {error}", list_filters(0)));
+                    }
+                    continue;
+                }
+                Ok(rumqttc::Event::Outgoing(Outgoing::Unsubscribe(packet_id))) => {
+                    probe.assign_packet_id(packet_id);
+                    continue;
+                }
+                Ok(rumqttc::Event::Incoming(Packet::UnsubAck(response))) if is_subscribed => {
+                    if let Some(start_time) = probe.handle_response(response.pkid) {
+                        tracing::warn!("the broker has dropped packets; raise its limit of queued messages");
+                        source.report_loss(SOURCE_NAME, 0, start_time);
+                        state.mapper.handle_missed_messages();
+                    }
+                    state.save_periodically();
+                    let watermark = state.mapper.poll_watermark(probe.confirmed_time, &mut source);
+                    source.advance_watermark(watermark);
+                    continue;
+                }
+                Ok(_) => continue,
+                Err(rumqttc::ConnectionError::ConnectionRefused(code))
+                    if code != rumqttc::ConnectReturnCode::ServiceUnavailable =>
+                {
+                    return AgentError::Refused(format!("the broker refused the connection: {code:?}"));
+                }
+                Err(error) => {
+                    tracing::warn!(host = options.host, port = options.port, %error, "no connection to the broker");
+                    if !std::mem::take(&mut is_subscribed) {
+                        tokio::time::sleep(RECONNECT_DELAY).await;
+                        continue;
+                    }
+                    state.mapper.end_subscription();
+                    json!({"connected": false, "cause": error.to_string()})
+                }
+            };
+            let (now, payload) = (read_clock(), broker_state.to_string());
+            state.mapper.declare_outage(now, &mut source);
+            let event =
+                Event { event_type: "vda5050.broker", payload: payload.as_bytes(), observed: true, ..Event::default() };
+            source.record_event(&event, EventTime::Now);
+            source.advance_watermark(now);
         }
     }
 }

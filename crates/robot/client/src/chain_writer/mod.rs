@@ -15,15 +15,15 @@ use cbb_format::limits::MAX_SEGMENT_SEALS;
 use cbb_format::system::{self, Anchor, Genesis, SystemEvent};
 use cbb_format::{
     BoundingBox, ChainId, ChainRange, Compression, Entry, EntryDelay, EntryFlags, Hash, Header, Name, SALT_RUN_LENGTH,
-    SaltSeed, SealBody, SegmentBuilder, SequenceRange, SigningKey, SourceList, Token,
+    SaltSeed, SealBody, SegmentBuilder, SequenceRange, SigningKey, SourceList, TimeInterval, Token,
 };
 use cbb_platform::{Clock, Platform};
 
 use crate::clock_file::ClockFile;
-use crate::source_table::{SourceId, SourceTable};
+use crate::source_table::SourceTable;
 use crate::spool::{ChainState, EncodedSegment, SEGMENT_TARGET_BYTES, SegmentDescriptor};
 use crate::time_bounds::TimeBounds;
-use crate::{CLOCK_START_TIME, Event, InputQueue, InputState, RecordError};
+use crate::{CLOCK_START_TIME, Event, InputQueue, RecordError};
 use anchors::AnchorQueue;
 use location::Location;
 use losses::LossLog;
@@ -116,9 +116,8 @@ pub(crate) struct ChainWriter {
     /// Whether the last seal was that of an idle robot.
     follows_idle_entry: bool,
 
-    /// `None` if the events originate on the robot.
-    input_state: Option<InputState>,
-    lost_input_count: usize,
+    /// The events continue without the recorder, so the boot ends without a shutdown entry.
+    has_remote_source: bool,
     input_queue: Option<Arc<dyn InputQueue>>,
     /// Input that this boot reads arrived after this monotonic time.
     input_start_time: u64,
@@ -171,8 +170,7 @@ impl ChainWriter {
             first_watermark_time: 0,
             poll_time: 0,
             follows_idle_entry: false,
-            input_state: None,
-            lost_input_count: 0,
+            has_remote_source: false,
             input_queue: None,
             input_start_time: platform.clock.get_monotonic_time(),
             open_time: platform.clock.get_monotonic_time(),
@@ -266,10 +264,6 @@ impl ChainWriter {
 
     pub fn record_anchor(&mut self, anchor: Anchor, spool_bytes: u64) -> Result<(), RecordError> {
         self.anchors.discard_inherited_anchor();
-        if self.input_state == Some(InputState::Connected) {
-            self.anchors.deferred = Some(anchor);
-            return Ok(());
-        }
         self.check_space(Event::default().estimate_stored_bytes(), false, spool_bytes)?;
         // After an unclean restart, the first event has until the first heartbeat to confirm the zone.
         let awaits_zone = self.is_recovery_pending && !self.head.zone.is_empty() && self.anchors.deferred.is_none();
@@ -317,6 +311,11 @@ impl ChainWriter {
         Ok(())
     }
 
+    /// Returns the bounds that the last anchor gives for the true time at `monotonic_time`, which is not before it.
+    pub fn estimate_time(&self, monotonic_time: u64) -> Option<TimeInterval> {
+        self.time_bounds.estimate_time(monotonic_time)
+    }
+
     /// Returns the width of the estimate of the present time, or zero without an anchor.
     pub fn get_time_uncertainty(&self) -> std::time::Duration {
         let estimate = self.time_bounds.estimate_time(self.clock.get_monotonic_time());
@@ -331,17 +330,13 @@ impl ChainWriter {
         if std::mem::replace(&mut self.is_shut_down, true) {
             return;
         }
-        // A remote source continues without the recorder.
-        let is_local = self.input_state.is_none();
-        if is_local || self.losses.has_pending_loss() {
-            self.append_deferred_entries();
-        }
-        if is_local && self.location.is_zone_unconfirmed {
+        self.append_deferred_entries();
+        if self.location.is_zone_unconfirmed {
             // The next boot needs the marker and the shutdown entry in one segment.
             self.close_segment();
         }
         self.append_final_watermark();
-        if is_local && are_sources_stored {
+        if are_sources_stored && !self.has_remote_source {
             if self.losses.has_pending_loss() {
                 self.append_deferred_entries();
             }
@@ -370,14 +365,8 @@ impl ChainWriter {
         self.input_queue = Some(input_queue);
     }
 
-    pub fn set_input_state(&mut self, input_state: InputState) {
-        self.input_state = Some(input_state);
-    }
-
-    pub fn count_lost_inputs(&mut self, change: isize) {
-        self.lost_input_count = self.lost_input_count.saturating_add_signed(change);
-        // The span up to the end of a failure is incomplete too.
-        self.report_loss(SourceId::EMBEDDED, 0, self.clock.get_monotonic_time().cast_signed());
+    pub fn set_remote_source(&mut self, has_remote_source: bool) {
+        self.has_remote_source = has_remote_source;
     }
 
     /// Returns the bytes that the spool can still take from events that are not urgent.
@@ -424,12 +413,6 @@ impl ChainWriter {
     fn append_deferred_entries(&mut self) {
         self.append_recovery(None);
         self.append_changed_source_list();
-        if (self.lost_input_count > 0 || self.input_state == Some(InputState::Lost)) && !self.losses.has_pending_loss()
-        {
-            let end_time = self.entry_time.unwrap_or_else(|| self.clock.get_monotonic_time());
-            let loss = self.create_loss(None, 0, self.head.monotonic_time.cast_signed(), end_time);
-            self.losses.add_loss(loss);
-        }
         for loss in self.losses.take_pending_losses() {
             self.append_declaration(&loss, false);
         }

@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use cbb_format::system::SystemEvent;
-use cbb_format::{LossOrigin, SourceList, Watermark};
+use cbb_format::{LossOrigin, SourceDescription, SourceList, Watermark};
 
 use super::ChainWriter;
 use super::losses::Loss;
 use super::schemas::SchemaTable;
 use crate::source_file::SourceState;
 use crate::source_table::{Restart, SourceId, SourceTable};
-use crate::{Event, InputState, MAX_EVENT_DELAY};
+use crate::{Event, MAX_EVENT_DELAY};
 
 /// The shortest interval between two watermarks of an active robot. Each joins a seal that is due anyway.
 const WATERMARK_INTERVAL: Duration = Duration::from_millis(500);
@@ -88,6 +88,22 @@ impl ChainWriter {
         self.add_loss(Some(source_id), event_count, start_time);
     }
 
+    /// Like [`ChainWriter::report_loss`], for a loss that the declaration attributes to `name`.
+    pub fn report_named_loss(&mut self, source_id: SourceId, name: &str, event_count: u64, start_time: i64) {
+        if !self.is_shut_down {
+            let now = self.clock.get_monotonic_time();
+            self.location.add_loss(start_time.max(0).cast_unsigned(), now);
+            self.schemas.add_loss();
+            let mut source = name[..name.floor_char_boundary(SourceDescription::MAX_NAME_BYTES)].to_owned();
+            if LossOrigin::parse(&source).contradicted_watermark.is_some() {
+                // A name such as `a behind_watermark=5` must not read as a contradicted watermark.
+                source.push('_');
+            }
+            let loss = self.create_loss(Some(source_id), event_count, start_time.min(now.cast_signed()), now);
+            self.losses.add_loss(Loss { source: source.into(), ..loss });
+        }
+    }
+
     /// Counts a loss of `source_id`, or of the robot itself, for the next `cbb.overflow` entry.
     pub(super) fn add_loss(&mut self, source_id: Option<SourceId>, event_count: u64, start_time: i64) {
         if !self.is_shut_down {
@@ -138,7 +154,7 @@ impl ChainWriter {
     }
 
     fn has_watermarks(&self) -> bool {
-        self.source_list.is_some() && self.input_state.is_none()
+        self.source_list.is_some()
     }
 
     /// Records a watermark among the events of an active robot, if one is due.
@@ -155,7 +171,7 @@ impl ChainWriter {
         let has_watermark = self.has_watermarks() && self.record_watermark(spool_bytes);
         self.follows_idle_entry = true;
         // Without an entry, waiting input can be dated back.
-        if !has_watermark && self.input_state != Some(InputState::Connected) && !self.has_waiting_input() {
+        if !has_watermark && !self.has_waiting_input() {
             // A full spool refuses heartbeats, and the overflow entry will account for that span.
             let _ = self.record_system_event(&SystemEvent::Heartbeat, spool_bytes);
         }

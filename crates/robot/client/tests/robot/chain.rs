@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_client::{Arrival, Event, InputQueue, InputState, Omissions, RecordError, Robot, RobotOptions};
+use cbb_client::{Arrival, Event, InputQueue, OfflineRobot, Omissions, RecordError, Robot, RobotOptions};
 use cbb_format::limits::{MAX_CITATIONS, MAX_PAYLOAD_BYTES};
 use cbb_format::system::SystemEvent;
 use cbb_format::{Citation, NANOSECONDS_PER_SECOND, Pose, Token};
@@ -111,22 +111,19 @@ async fn a_slow_robot_seals_its_anchors_with_its_events() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn covers_no_span_in_which_a_remote_input_was_silent_or_unobserved() {
+async fn boot_of_a_remote_source_has_watermarks_and_no_shutdown_entry() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
-    let robot = machine.start();
-    robot.set_input_state(InputState::Connected);
-    let first_sequence = robot.record(&create_event(b"")).unwrap().sequence;
-    sleep(10 * SECOND).await;
-    robot.record_heartbeat().unwrap();
-    sleep(10 * SECOND).await;
-    robot.set_input_state(InputState::Lost);
-    robot.record(&create_event(b"")).unwrap();
-    robot.set_input_state(InputState::Connected);
+    let robot = OfflineRobot::open_for_remote_source(machine.platform.clone(), get_robot_directory()).unwrap();
+    let robot = robot.start(Arc::new(()));
+    sleep(3 * SECOND).await;
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
-    let entries = cluster.lock_store().verify_chain(machine.chain);
-    let types: Vec<_> = entries[first_sequence as usize..].iter().map(|entry| entry.event_type.as_str()).collect();
-    assert_eq!(types, ["pose", "cbb.anchor", "cbb.heartbeat", "cbb.overflow", "cbb.anchor", "pose"]);
+    let entries = cluster.lock_store().list_chain(machine.chain);
+    let boot = entries.last().unwrap().header.boot;
+    let events =
+        Vec::from_iter(entries.iter().filter(|entry| entry.header.boot == boot).map(|entry| &entry.system_event));
+    assert!(events.iter().any(|event| matches!(event, Some(SystemEvent::Watermark(_)))));
+    assert!(!events.iter().any(|event| matches!(event, Some(SystemEvent::Shutdown))));
 }
 
 #[tokio::test(start_paused = true)]
