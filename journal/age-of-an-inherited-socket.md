@@ -8,5 +8,13 @@ agent's process is tight, but [misdates an older line](socket-pair-across-restar
 
 **Decision.** The agent uses the peer's start if the peer is an ancestor. That is unsound only if the creator has exited and an ancestor has reused its id.
 
-**Cost.** A parent that is older than 0.5 s still causes an `overflow` span with unstamped lines that precede the agent's first sample
-(`known_issue_line_in_a_new_socket_dates_from_the_start_of_its_creator`). The browser tests therefore pass their events in a file.
+A parent that was older than 0.5 s still caused an `overflow` span. In general that cannot be fixed: a parent that creates a pair, starts the agent and writes, and one that
+creates it, writes, waits and starts the agent, leave the same socket. So the agent needs to know the creator.
+
+| Evidence that the socket was made for this child | Result |
+|---|---|
+| The buffer size that libuv sets | A wrong guess. Node.js with libuv 1.46 leaves the default of 212,992 bytes |
+| The creator has closed the child's end | Any tidy supervisor does that too, and its older line would be misdated in a covered span |
+| That, and the creator's executable is `node` | Chosen. Node.js creates a pair only to start a child. It keeps the end that belongs to an earlier child's output |
+
+**Cost.** Another parent that passes a new socket pair, such as `asyncio` of Python 3.10, still gets a true but wide interval and an `overflow` span.

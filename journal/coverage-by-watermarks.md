@@ -62,7 +62,7 @@ their limit is 1 s. Its latency was not measured. It also shifted recovery seed 
 A model that wrote none of it made 14 randomized runs through the socket and stdio, with kills, stops and pauses of the agent, offline runs and salvage: about 11,600 events and 2,800 answers. No covered instant lacked an
 event or became uncovered, no instant lay outside its interval, and all 224 bundles matched their queries. On a loaded machine, a busy robot was covered after at most 1.42 s, and a parked one after at most 1.92 s.
 
-Directed steps found these bugs, which are open and have no test yet:
+Directed steps found these bugs. [keeping-coverage-final.md](keeping-coverage-final.md) has the fixes of the first six:
 
 | Steps | Result |
 |---|---|

@@ -20,7 +20,7 @@ it. [coverage-by-watermarks.md](coverage-by-watermarks.md) has the reading side.
 | A connection without a schema gets an empty one after any loss | Only after a loss of unknown events, and a stream keeps what its program declared in an earlier run | A library of the last release does not repeat its schemas, so every restart of the agent would have left its messages undecodable. An existing export test showed that |
 | An unregistered relay lives until the end of its stream | If its process exits first, its inputs get a timeout | With the last release's library, a forked worker still hid the relay's death |
 
-A closed input that is opened again still retracts the span since its end, because `open_input` documented that. A relay that registers does not.
+A closed input that is opened again still declares the span since its end, because `open_input` documented that. [That span is not final](keeping-coverage-final.md).
 
 ## Wrong guesses
 
@@ -44,4 +44,5 @@ At first the parked agent took 81 ms against 68 ms, for the client's four waterm
 ## Not kept
 
 The agent no longer syncs a declaration before it answers. Within a source's `max_age_ms` that is unnecessary: a crash that loses the declaration also loses the watermark.
-A report behind the watermark contradicts its source's statement, and a power cut in the milliseconds before its sync loses the retraction.
+A report behind the watermark contradicts its source's statement, and a power cut in the milliseconds before its sync lost the retraction.
+[That sync is back](keeping-coverage-final.md).

@@ -25,6 +25,7 @@ import sys
 import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from fractions import Fraction
@@ -829,6 +830,21 @@ class PresenceRecord(JsonObject):
     sources: list[dict[str, Any]] = []
 
 
+class SourceDescription(JsonObject, extra="ignore"):
+    name: str
+    kind: str
+    max_age_ms: U64
+    timeout_ms: U64
+    time_basis: str
+    max_transit_ms: U64 | None = None
+    guarantee: str = "delivered"
+    sporadic_topics: list[str] = []
+
+
+class SourceList(JsonObject, extra="ignore"):
+    sources: list[SourceDescription]
+
+
 class RobotState(JsonObject):
     record: RobotRecord
     is_available: bool
@@ -884,6 +900,7 @@ class Robot:
     is_candidate: bool = False
     is_selected: bool = False
     is_unlocated: bool = False
+    has_closed_input: bool = False
     is_final: bool = False
     is_accountable: bool = False
     missing_spans: list[MissingSpan] = field(default_factory=list)
@@ -1831,8 +1848,23 @@ def find_expired_holes(robot: Robot, chain: bytes) -> Iterator[tuple[Entry | Non
         yield entries[0], None
 
 
-def has_final_coverage(robot: Robot, header: Header, delay_margin_ns: int) -> bool:
-    """Return whether every boot that the coverage of `robot` rests on promises watermarks."""
+def has_closed_input(entries: list[Entry], window: Interval) -> bool:
+    """Return whether the trunk `entries` last describes any source of `window` as closed."""
+    first_boot = next((e.boot for e in reversed(entries) if e.time.is_before(window)), 0)
+    guarantees: dict[str, str] = {}
+    for entry in entries:
+        is_in_force = entry.boot >= first_boot and not window.is_before(entry.time)
+        if entry.type == "cbb.sources" and entry.payload is not None and is_in_force:
+            if entry.time.is_before(window):
+                guarantees.clear()
+            with suppress(ValidationError):
+                sources = SourceList.model_validate_json(entry.payload).sources
+                guarantees |= {source.name: source.guarantee for source in sources}
+    return "closed" in guarantees.values()
+
+
+def assess_finality(robot: Robot, header: Header, delay_margin_ns: int) -> None:
+    """Note whether each boot that covers `robot` promises watermarks, and any input is closed."""
     window, promises = header.selection.window, []
     for index, chain in enumerate(robot.ordered_chains):
         later_chains = robot.ordered_chains[index + 1 :]
@@ -1847,7 +1879,8 @@ def has_final_coverage(robot: Robot, header: Header, delay_margin_ns: int) -> bo
             if not (is_replaced and trunk.entries[-1].time.is_before(window)):
                 settled = SettledTimes(trunk.entries, header.version, delay_margin_ns)
                 promises += settled.list_promises(window)
-    return bool(promises) and all(promises)
+                robot.has_closed_input |= has_closed_input(trunk.entries, window)
+    robot.is_final = bool(promises) and all(promises) and not robot.has_closed_input
 
 
 def find_chain_spans(
@@ -2412,7 +2445,7 @@ def assess_entries(robot: Robot, header: Header) -> tuple[list[MissingSpan], int
         presence = locate_robot(robot, header, header.version)
     # A delayed event can still place a robot in the area.
     delay_margin_ns = MAX_DELAY_NS if header.version >= 4 and presence == OUTSIDE else 0
-    robot.is_final = has_final_coverage(robot, header, delay_margin_ns)
+    assess_finality(robot, header, delay_margin_ns)
     for chain_index in range(max(len(robot.ordered_chains), 1)):
         spans += find_chain_spans(robot, chain_index, header, delay_margin_ns)
     if has_wall_clock_bracket(robot, selection.window):
@@ -2469,7 +2502,9 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
         require(first.zone_since_sequence == 0 or start.is_before(window), f"{subject} start late")
         end = saturate_time(window.latest + MAX_DELAY_NS * (header.version >= 4))
         require(end < get_time(last, last.monotonic_time).earliest, f"{subject} end early")
-        robot.is_final = bool(robot.state.presence and robot.state.presence.is_final)
+        if presence := robot.state.presence:
+            robot.has_closed_input = any(s.get("guarantee") == "closed" for s in presence.sources)
+            robot.is_final = presence.is_final and not robot.has_closed_input
         require(locate(seals) == OUTSIDE, f"{subject} are not outside the selected area")
         return [], OUTSIDE
 
@@ -3657,7 +3692,11 @@ def describe_coverage(report: Report) -> Iterator[Statement]:
         text = "Robots elsewhere of which the recorder states that they signed a watermark after "
         yield from state_count("attested", "final_stored", counts[True, True], text + "the window")
         text = "Covered robots that signed no watermark, and can still declare a loss in the window"
-        yield from state_count("missing", "not_final", sum(not r.is_final for r in covered), text)
+        open_count = sum(not (robot.is_final or robot.has_closed_input) for robot in covered)
+        yield from state_count("missing", "not_final", open_count, text)
+        text = "Covered robots with a closed input, whose return would declare a loss in the window"
+        closed_count = sum(robot.has_closed_input for robot in covered)
+        yield from state_count("missing", "closed_input", closed_count, text)
     if elsewhere_count and not report.is_map_witnessed:
         text = "No witness vouches for the site's map, by which robots are placed outside the "
         yield Statement("unwitnessed", "map", text + "selected area.")

@@ -2,7 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -23,22 +23,16 @@ export class Workspace {
   /**
    * Returns the standard output, and throws unless the exit status is 0.
    * @param {string[]} commandArguments
-   * @param {string} [input] Passed in a file. Lines in Node.js's default socket pair cause an overflow span.
+   * @param {string} [input]
    */
   runCommand(commandArguments, input = "") {
-    const inputPath = this.getPath("stdin");
-    writeFileSync(inputPath, input);
-    const inputDescriptor = openSync(inputPath, "r");
-    try {
-      return execFileSync("cbb", commandArguments, {
-        ...this.#options,
-        encoding: "utf8",
-        stdio: [inputDescriptor, "pipe", "pipe"],
-        timeout: 600_000,
-      });
-    } finally {
-      closeSync(inputDescriptor);
-    }
+    return execFileSync("cbb", commandArguments, {
+      ...this.#options,
+      input,
+      encoding: "utf8",
+      stdio: "pipe",
+      timeout: 600_000,
+    });
   }
 
   /** @param {string[]} commandArguments */

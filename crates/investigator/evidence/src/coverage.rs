@@ -95,11 +95,16 @@ pub(crate) fn assess_coverage(
     if header.version > BundleVersion::V1 {
         assessor.join_spans();
     }
-    assessor.coverage.is_final &= assessor.coverage.missing.is_empty();
+    assessor.coverage.is_final &= assessor.coverage.missing.is_empty() && !assessor.coverage.has_closed_input();
     Ok(Some(assessor.coverage))
 }
 
 impl Coverage {
+    /// Whether a source of the window can still declare a loss without contradicting a watermark.
+    pub(crate) fn has_closed_input(&self) -> bool {
+        self.sources.iter().any(|source| source.guarantee == cbb_format::SourceGuarantee::Closed)
+    }
+
     /// Returns how long after the window a boot without watermarks must go on. An event that was recorded up to the
     /// greatest delay later can show the robot in the area, so a robot is not elsewhere before then.
     pub fn get_delay_margin_ns(&self, version: BundleVersion) -> i64 {

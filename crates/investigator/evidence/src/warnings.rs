@@ -74,7 +74,6 @@ pub(crate) fn list_answer_warnings(header: &EvidenceHeader, summary: &AnswerSumm
 /// Returns what the coverage and the intervals of `summary` rest on, where that is less than a signed watermark of
 /// sources that stamp their own events.
 fn list_source_warnings(summary: &AnswerSummary) -> impl Iterator<Item = Warning> {
-    let open_robots = Vec::from_iter(summary.coverage_final.iter().filter(|it| !it.1).map(|it| it.0));
     let list_sources = |predicate: fn(&SourceDescription) -> bool| {
         let sources = summary.sources.iter().flat_map(|(robot, sources)| sources.iter().map(move |it| (robot, it)));
         Vec::from_iter(sources.filter(|(_, source)| predicate(source)))
@@ -82,6 +81,10 @@ fn list_source_warnings(summary: &AnswerSummary) -> impl Iterator<Item = Warning
     let list_names = |sources: &[(&String, &SourceDescription)]| {
         Vec::from_iter(sources.iter().map(|(robot, source)| format!("{} of {robot}", source.name)))
     };
+    let mut closed_inputs = list_sources(|source| source.guarantee == SourceGuarantee::Closed);
+    closed_inputs.retain(|(robot, _)| summary.coverage_final.contains_key(*robot));
+    let mut open_robots = Vec::from_iter(summary.coverage_final.iter().filter(|it| !it.1).map(|it| it.0));
+    open_robots.retain(|robot| closed_inputs.iter().all(|(other_robot, _)| other_robot != robot));
     let delivering = list_sources(|source| source.guarantee == SourceGuarantee::Delivered);
     let receiving = list_sources(|source| source.time_basis == SourceTimeBasis::Receipt);
     let transits_ms = receiving.iter().map(|(_, source)| source.max_transit_ms).collect::<Option<Vec<_>>>();
@@ -94,6 +97,11 @@ fn list_source_warnings(summary: &AnswerSummary) -> impl Iterator<Item = Warning
             WarningKind::CoverageNotFinal,
             "The coverage of these robots is not final, because they signed no watermark and can still declare a loss",
             &open_robots,
+        ),
+        Warning::from_names(
+            WarningKind::CoverageNotFinal,
+            "The coverage is not final, because these inputs were closed, and the return of one declares a loss since then",
+            &list_names(&closed_inputs),
         ),
         Warning::from_names(
             WarningKind::CoverageOfDeliveredMessages,

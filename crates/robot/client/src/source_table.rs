@@ -37,7 +37,8 @@ pub enum SourceRole {
     Producer,
     /// The events also happen without the source. It is expected until it closes, also in later runs.
     Relay,
-    /// A relay whose next registration also declares the span since it closed.
+    /// A relay whose next registration also declares the span since it closed. It is listed as
+    /// [`SourceGuarantee::Closed`] meanwhile, so that this span is not final.
     Input,
 }
 
@@ -225,7 +226,8 @@ impl SourceTable {
         now: u64,
     ) -> Self {
         let is_outdated = restart != Restart::Clean && stored != StoredTable::default();
-        let mut table = Self { required_names, closed_inputs: stored.closed_inputs, ..Self::default() };
+        let mut table =
+            Self { required_names, closed_inputs: stored.closed_inputs, is_list_changed: true, ..Self::default() };
         table.revision = is_outdated.into();
         if restart == Restart::Reboot {
             table.closed_inputs.values_mut().for_each(|time| *time = input_start_time.max(CLOCK_START_TIME));
@@ -302,7 +304,8 @@ impl SourceTable {
             self.declare_loss(id, Some(now), now);
             self.set_state(id, State::Ended { time: now });
         }
-        let close_time = (registration.role == SourceRole::Input).then(|| self.closed_inputs.remove(&name)).flatten();
+        let close_time =
+            (registration.role != SourceRole::Producer).then(|| self.closed_inputs.remove(&name)).flatten();
         if let Some(start_time) = close_time {
             self.losses.push(SourceLoss {
                 name: name.clone(),
@@ -428,6 +431,7 @@ impl SourceTable {
                 self.closed_inputs.retain(|_, time| Some(*time) != oldest_time);
             }
             self.closed_inputs.insert(name, now);
+            self.is_list_changed = true;
         }
         self.set_state(id, State::Ended { time: now });
     }
@@ -476,6 +480,7 @@ impl SourceTable {
             self.set_state(id, State::Ended { time: now });
         }
         self.revision += 1;
+        self.is_list_changed |= is_closed_input;
         Ok(())
     }
 
@@ -558,7 +563,14 @@ impl SourceTable {
     pub fn take_changed_list(&mut self) -> Option<SourceList> {
         std::mem::take(&mut self.is_list_changed).then(|| {
             let listed = self.sources.values().filter(|source| source.state != State::Dormant);
+            let listed = listed.filter(|source| !self.closed_inputs.contains_key(source.get_name()));
             let mut sources = Vec::from_iter(listed.map(|source| source.registration.description.clone()));
+            sources.extend(self.closed_inputs.keys().map(|name| SourceDescription {
+                name: name.clone(),
+                kind: "input".into(),
+                guarantee: SourceGuarantee::Closed,
+                ..SourceDescription::default()
+            }));
             sources.sort_by(|left, right| (&left.name, &left.kind).cmp(&(&right.name, &right.kind)));
             sources.dedup();
             SourceList { sources }

@@ -58,7 +58,9 @@ pub enum SourceTimeBasis {
 pub enum SourceGuarantee {
     /// Every event before the watermark is recorded or declared lost.
     Complete,
-    /// That holds for every message that reached the relay. A later sequence number can still reveal a loss.
+    /// The source is an input that has closed. Its return declares the span since then, so no coverage is final.
+    Closed,
+    /// `Complete` holds for every message that reached the relay. A later sequence number can still reveal a loss.
     /// As the weakest claim, it also stands for a name of a later release.
     #[default]
     #[serde(other)]

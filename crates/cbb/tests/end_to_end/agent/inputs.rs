@@ -454,10 +454,18 @@ async fn names_the_span_until_an_input_of_an_earlier_run_is_open_again() {
         agent = start_socket_agent(&cluster).await;
         closed_times.push(get_covered_time(&cluster).await);
     }
+    for &time in &closed_times {
+        assert_eq!(wait_for_settled_answer(&cluster, time).await["coverage_final"], json!({"cart": false}));
+    }
     open_input(&cluster).execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
-    wait_for_reasons(&cluster, &[]).await;
+    cluster.run("agent remove-source /odom --socket agent.sock").await.assert_success();
+    let removed_time = get_covered_time(&cluster).await;
+    // A removed input declares nothing when it returns.
+    open_input(&cluster).execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
     stop_socket_agent(agent).await;
-    assert_eq!(list_reasons_at(&cluster, open_time, "").await, BTreeSet::new());
+    for time in [open_time, removed_time] {
+        assert_eq!(wait_for_settled_answer(&cluster, time).await["coverage_final"], json!({"cart": true}));
+    }
     for time in closed_times {
         assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
     }

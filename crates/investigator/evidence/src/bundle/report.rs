@@ -313,11 +313,14 @@ impl Report {
 
     fn describe_finality(&mut self, bundle: &VerifiedBundle) {
         let covered = bundle.answer.get_robots().iter().filter(|robot| robot.is_covered());
-        let (mut signed_count, mut attested_count, mut open_count) = (0, 0, 0);
+        let (mut signed_count, mut attested_count, mut open_count, mut closed_input_count) = (0, 0, 0, 0);
         for robot in covered {
             match (robot.coverage.as_ref().is_some_and(|coverage| coverage.is_final), &robot.presence) {
                 (true, None) => signed_count += 1,
                 (true, Some(_)) => attested_count += 1,
+                (false, _) if robot.coverage.as_ref().is_some_and(|coverage| coverage.has_closed_input()) => {
+                    closed_input_count += 1
+                }
                 (false, _) => open_count += 1,
             }
         }
@@ -328,6 +331,8 @@ impl Report {
         add_count(&mut self.attested, "final_stored", text, attested_count);
         let text = "Covered robots that signed no watermark, and can still declare a loss in the window";
         add_count(&mut self.missing, "not_final", text, open_count);
+        let text = "Covered robots with a closed input, whose return would declare a loss in the window";
+        add_count(&mut self.missing, "closed_input", text, closed_input_count);
     }
 
     fn describe_roster(&mut self, roster: Option<&RosterStatus>, window_end: i64) {

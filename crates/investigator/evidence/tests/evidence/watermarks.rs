@@ -5,7 +5,7 @@ use cbb_evidence::{
 };
 use cbb_evidence::{Selection, Serial, evaluate};
 use cbb_format::system::SystemEvent;
-use cbb_format::{EntryDelay, FindingKind, LossOrigin, SourceDescription, SourceList, Watermark};
+use cbb_format::{EntryDelay, FindingKind, LossOrigin, SourceDescription, SourceGuarantee, SourceList, Watermark};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -58,6 +58,29 @@ pub fn record_steady_robot(name: &str, end_ms: i64) -> Robot {
     robot.anchor(at(500));
     record_steadily(&mut robot, 1000, end_ms);
     robot
+}
+
+/// Returns a steady robot whose input is closed from `start_ms`, and removed at `end_ms`.
+pub fn record_closed_input(name: &str, start_ms: i64, end_ms: i64) -> Robot {
+    let mut robot = record_steady_robot(name, start_ms);
+    let input = SourceDescription { name: "can".into(), guarantee: SourceGuarantee::Closed, ..Default::default() };
+    robot.record_source_list(start_ms + 100, vec![input]);
+    record_steadily(&mut robot, start_ms + 500, end_ms);
+    robot.list_sources(end_ms + 100, &[]);
+    record_steadily(&mut robot, end_ms + 500, 20_000);
+    robot
+}
+
+#[test]
+fn coverage_is_not_final_while_an_input_is_closed() {
+    let robots = [record_closed_input("cart", 8000, 13_000)];
+    for (from_ms, is_final) in [(5000, true), (7500, false), (10_000, false), (12_500, false), (15_000, true)] {
+        for selection in [select(from_ms, from_ms + 1000), select_dock(from_ms, from_ms + 1000)] {
+            for answer in [query(&robots, selection.clone()), verify(&export(&robots, selection), 0).unwrap().answer] {
+                assert_eq!(answer.get_summary().coverage_final["cart"], is_final, "from_ms={from_ms}");
+            }
+        }
+    }
 }
 
 fn record_steadily(robot: &mut Robot, start_ms: i64, end_ms: i64) {

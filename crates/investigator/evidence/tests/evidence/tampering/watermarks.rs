@@ -7,7 +7,9 @@ use super::forgery::forge;
 use crate::at;
 use crate::recorder::{export, select};
 use crate::robot::{Input, Robot};
-use crate::watermarks::{record_agent_restart, record_late_frame, record_limits, record_steady_robot, select_dock};
+use crate::watermarks::{
+    record_agent_restart, record_closed_input, record_late_frame, record_limits, record_steady_robot, select_dock,
+};
 
 /// Returns one robot for each way in which a watermark decides the window from second 10 to 14.
 fn record_fleet() -> Vec<Robot> {
@@ -56,6 +58,21 @@ impl Suite {
         self.accept("watermarks", "Watermarks that lag, restarts, and losses that name their source", 0, file);
         let description = "Those robots in an area selection, with attested watermarks and delayed locations";
         self.accept("watermarks-elsewhere", description, 0, export(&robots, select_dock(10_000, 14_000)));
+        let robots = [
+            ("earlier", 3000, 6000),
+            ("inside", 11_000, 12_000),
+            ("later", 16_000, 18_000),
+            ("spanning", 3000, 18_000),
+        ]
+        .map(|(name, start_ms, end_ms)| record_closed_input(name, start_ms, end_ms));
+        self.accept(
+            "closed-inputs",
+            "Inputs that are closed before, in and after the window",
+            0,
+            export(&robots, select(10_000, 14_000)),
+        );
+        let description = "Those robots in an area selection";
+        self.accept("closed-inputs-elsewhere", description, 0, export(&robots, select_dock(10_000, 14_000)));
         let file = export(&[record_late_frame("earlier-agent", "")], select(15_000, 17_000));
         self.accept("unbounded-late-event", "A late event whose declaration names no source", 0, file);
     }
