@@ -32,12 +32,14 @@ from std_msgs.msg import String
 import cbb
 
 DELAYED_DISCOVERY_NODE = """
-import os, sys
+import os, sys, time
 from rclpy.node import Node
 from cbb.ros2.recorder_node import main
 list_endpoints = Node.get_publishers_info_by_topic
+def is_discovered():
+    return os.path.exists({path!r}) and time.time() > os.path.getmtime({path!r}) + 3
 Node.get_publishers_info_by_topic = lambda node, topic: (
-    list_endpoints(node, topic) if topic != "/stop" or os.path.exists({path!r}) else []
+    list_endpoints(node, topic) if topic != "/stop" or is_discovered() else []
 )
 sys.exit(main())
 """
@@ -45,22 +47,22 @@ sys.exit(main())
 
 @pytest.mark.parametrize("ending", ["stop", "crash", "agent_stop", "agent_crash"])
 def test_no_ending_hides_an_undiscovered_publisher(fleet: Fleet, node: Any, ending: str) -> None:
-    (agent, socket_path), listing_path = fleet.start_agent("cart"), fleet.directory / "listing"
+    (agent, socket_path), start_path = fleet.start_agent("cart"), fleet.directory / "start"
     node.create_publisher(String, "/map", LATCHED).publish(String(data="hall"))
-    script = DELAYED_DISCOVERY_NODE.format(path=str(listing_path))
+    script = DELAYED_DISCOVERY_NODE.format(path=str(start_path))
     arguments = ("--socket", socket_path, "/map", "/stop")
     recorder = fleet.start_process(sys.executable, "-c", script, *arguments)
     wait_for_texts_in_force(fleet, node, ["hall"])
+    start_path.touch()
     instant = datetime.now(UTC)
     node.create_publisher(String, "/stop", 10).publish(String(data="pressed"))
-    time.sleep(2)  # The duration of the discovery.
+    time.sleep(1.5)  # Half of the discovery.
     if ending.startswith("agent"):
         agent.send_signal(signal.SIGTERM if ending == "agent_stop" else signal.SIGKILL)
+        agent.wait()
     recorder.send_signal(signal.SIGKILL if ending == "crash" else signal.SIGTERM)
-    listing_path.touch()
     assert recorder.wait(29) == (-signal.SIGKILL if ending == "crash" else 0)
     if ending.startswith("agent"):
-        agent.wait()
         restart_agent(fleet, agent)
     expected = "unclean_restart" if ending == "agent_crash" else "overflow"
     assert expected in list_reasons(fleet, node, instant)

@@ -63,7 +63,7 @@ def test_wait_before_the_node_is_in_the_interval(
     result = query_instant(fleet, node, bounds[1])
     assert "pressed" in list_texts(result.to_arrow().to_pylist())
     assert result.incomplete or pause_seconds < 0.5
-    assert not result.findings or result.incomplete
+    assert "watermark_violation" not in {finding["kind"] for finding in result.findings}
     wait_for_coverage(fleet, node)
 
 
