@@ -10,3 +10,13 @@ so the expired span after it reached back across the loss.
 **Fix.** Retention also keeps the first anchor after a loss.
 
 **Test.** `retention_keeps_the_first_anchor_after_a_loss`.
+
+## After a wiped spool
+
+The same happened to the `not_sealed` window before a new chain, once that chain had expired. Its first tombstone starts in boot 0, which has no anchor,
+so nothing bounded the hole from below. Retention now keeps the headers of such a chain's first three entries and of its first anchor. A chain whose
+start an earlier release has deleted keeps the second reason.
+
+**Rejected on paper.** An attested start from the tombstones, which do not have the clocks of the first boot's start.
+
+**Test.** `window_before_a_wiped_spool_does_not_expire_with_the_next_chain`, with and without a predecessor in `clock.toml`. It failed without the fix.

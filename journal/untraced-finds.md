@@ -9,7 +9,6 @@
 |---|---|---|
 | A scoped user's `overflow` or `unclean_restart` span starts earlier than an administrator's | Two random histories; one only since 143f41c1 | `has_verdicts_of` compares reasons, not bounds. Comparing bounds would export more of another site |
 | A scoped bundle lists an event of the window that its query does not | One random history | |
-| After a wiped spool and retention, a lost window is also `expired` | 2 of 2 runs | The deleted anchors |
 | After a salvage drops one branch's extent, unreadable events are `recorder_loss` | 2 of 2 runs | |
 | A branch's destroyed events have only the reason `fork` | One scenario | The other branch has those sequences |
 | An export marked 115 acknowledged context events of a forked robot `saved: false` | Once, without a fault | |

@@ -3,11 +3,14 @@
 use cbb_causality::{
     ClockPolicy, ClosingSearch, MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES, Narrowed, Window, narrow_window,
 };
-use cbb_format::{SequenceRange, SequenceSet, SourceList, StreamKey, Summary, SummaryFlags, Timestamp};
+use cbb_format::{SequenceRange, SequenceSet, SourceList, StreamClass, StreamKey, Summary, SummaryFlags, Timestamp};
 use cbb_storage::{StreamIndex, StreamStatus};
 
 use crate::archive::Context;
 use crate::{ArchiveError, RetentionPlan};
+
+/// The `cbb.boot` entry that follows the genesis entry and the shutdown of boot 0.
+const FIRST_BOOT_SEQUENCE: u64 = 2;
 
 /// What holds keep of one stream.
 #[derive(Debug, Default)]
@@ -36,8 +39,14 @@ impl Context {
         }
         // If lost entries return, their proofs run through the next record to the end of its leaf.
         let losses = plan.losses.get(&stream.chain).cloned().unwrap_or_default();
-        for hole in losses.subtract(&status.ranges.iter().map(|range| range.sequences).collect()).get_ranges() {
-            let next = hole.last.saturating_add(1).min(SequenceRange::ALL.last);
+        let holes = losses.subtract(&status.ranges.iter().map(|range| range.sequences).collect());
+        let mut starts = Vec::from_iter(holes.get_ranges().iter().map(|hole| hole.last.saturating_add(1)));
+        // The events of a wiped spool are lost before the start of the next chain.
+        if plan.restarted_chains.contains(&stream.chain) && stream.class == StreamClass::Sealed {
+            held.headers.insert(SequenceRange::new(0, FIRST_BOOT_SEQUENCE));
+            starts.push(FIRST_BOOT_SEQUENCE);
+        }
+        for next in starts.into_iter().map(|start| start.min(SequenceRange::ALL.last)) {
             held.headers.insert(SequenceRange::new(next, next));
             // Without an anchor, the expired span after that record would reach back into the lost one.
             let later = SequenceRange::new(next, SequenceRange::ALL.last);

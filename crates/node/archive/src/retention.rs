@@ -46,6 +46,8 @@ pub struct RetentionPlan {
     pub held_until: Option<Timestamp>,
     /// The entries that were reported as lost, and may return.
     pub losses: BTreeMap<ChainId, SequenceSet>,
+    /// The chains that follow another of their robot, and whose start no enrolment dates.
+    pub restarted_chains: std::collections::BTreeSet<ChainId>,
 }
 
 /// What retention deleted, or in a dry run would delete.

@@ -286,3 +286,37 @@ async fn salvage_supplies_a_destroyed_object_that_had_expired_payloads() {
     cluster.run("robot salvage image").await.assert_success();
     assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["brake"]);
 }
+
+#[tokio::test]
+async fn window_before_a_wiped_spool_does_not_expire_with_the_next_chain() {
+    for should_remove_clock in [false, true] {
+        let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+        Incident::record(&cluster, &[json!({"type": "start"})]).await;
+        let start = Timestamp::now() + jiff::SignedDuration::from_secs(1);
+        let lost = format!("--site plant --from {start} --to {}", start + jiff::SignedDuration::from_millis(100));
+        wait_until("the window has passed", async || {
+            (start.duration_until(Timestamp::now()).as_secs() >= 1).then_some(())
+        })
+        .await;
+        std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+        if should_remove_clock {
+            std::fs::remove_file(cluster.get_path("cart/clock.toml")).unwrap();
+        }
+        record_with(&cluster, "cart", "", &create_events("lidar")).await;
+        wait_for_reasons(&cluster, &lost, &["cart not_sealed"]).await;
+        wait_until("the new chain covers a window", async || {
+            let time = Timestamp::now();
+            record_with(&cluster, "cart", "", &[]).await;
+            let answer = run_query(&cluster, &format!("--site plant --from {time} --to {time}")).await;
+            (answer["covered"] == json!(["cart"])).then_some(())
+        })
+        .await;
+        Incident::record(&cluster, &create_events("lidar")).await;
+        advance_clocks(&cluster, 40).await;
+        cluster.run("retention set --other-types --max-age 30d").await.assert_success();
+        assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+        let answer = run_query(&cluster, &format!("{lost} --include-system")).await;
+        assert_eq!(list_reasons(&answer), ["cart not_sealed"], "{answer}");
+        assert_eq!(list_reasons(&export_and_verify(&cluster, &lost).await), ["cart not_sealed"]);
+    }
+}

@@ -348,6 +348,12 @@ fn list_lost_tail_targets(state: &ControlState) -> BTreeMap<ChainId, SequenceSet
     targets
 }
 
+/// As [`RetentionPlan::restarted_chains`]. An enrolment adds the key and the chain in one command.
+fn iter_restarted_chains(robot: &cbb_control_state::Robot) -> impl Iterator<Item = ChainId> {
+    let later_chains = robot.chains.iter().skip(1);
+    later_chains.filter(|chain| robot.keys.iter().all(|key| key.added_at != chain.registered_at)).map(|chain| chain.id)
+}
+
 /// Returns a plan without a rule, with what retention must keep according to the confirmed `state`.
 async fn plan_holds(node: &Node, state: &Arc<ControlState>) -> Result<RetentionPlan, String> {
     let mut plan = RetentionPlan {
@@ -356,6 +362,7 @@ async fn plan_holds(node: &Node, state: &Arc<ControlState>) -> Result<RetentionP
         // Their chains hold the transparency log, which later proofs need.
         exempt_robots: state.robots.iter().filter(|robot| robot.is_recorder).map(|robot| robot.id).collect(),
         losses: losses::list_chain_losses(state),
+        restarted_chains: state.robots.iter().flat_map(|robot| iter_restarted_chains(robot)).collect(),
         ..RetentionPlan::default()
     };
     for hold in state.holds.iter().filter(|hold| hold.released_at.is_none()) {
