@@ -17,6 +17,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::expiry::WindowExpiry;
 use crate::later_chains::{find_later_start, is_later_chain_needed};
+use crate::lost_ranges::find_missing_predecessors;
 use crate::messages::{ChainNeed, IndexLookup, Need, RobotNeed, Scope, StreamLookup, StreamSearch};
 use crate::pose_search::PoseSearch;
 use crate::presence_proof::{FetchedSeal, LookupInterrupt, PresenceProof};
@@ -166,6 +167,8 @@ impl Service {
                     if subject.status.is_forked {
                         self.add_fork(&subject.status, search).await?;
                     }
+                    search.missing_predecessors =
+                        find_missing_predecessors(&self.store, &subject.status, &subject.robot.lost_ranges).await?;
                     exclude_unreadable(search, &unreadable);
                     search.lacks_loss_declaration |= matches!(subject.robot.need, Need::Window { .. })
                         && unreadable
@@ -257,7 +260,7 @@ impl Service {
 }
 
 /// Returns `None` in place of a failure that concerns only the data that was read, so that other streams are still served.
-fn skip_unreadable<T>(result: Result<T, ServiceError>) -> Result<Option<T>, ServiceError> {
+pub(crate) fn skip_unreadable<T>(result: Result<T, ServiceError>) -> Result<Option<T>, ServiceError> {
     match result {
         Err(ServiceError::Store(StoreError::Archive { .. } | StoreError::Corrupt { .. })) => Ok(None),
         result => result.map(Some),
@@ -447,7 +450,7 @@ fn look_up_window(
     if let Some(last) = run.last().filter(|_| narrowed.is_regular && status.key.class == StreamClass::Sealed)
         && matches!(subject.need, Need::Window { .. })
     {
-        for range in &subject.lost_declarations {
+        for range in subject.lost_ranges.iter().filter(|range| range.has_declaration()) {
             lacks_loss_declaration |=
                 range.can_declare_loss(index, status, last.range.sequences.last, scope.window.to)?;
         }

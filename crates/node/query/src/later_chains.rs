@@ -5,6 +5,7 @@
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, StreamClass, Summary, loss};
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 
+use crate::lost_ranges::LostRange;
 use crate::messages::{Need, RobotNeed, Scope};
 
 /// Exceeds what an evaluation adds to the age of a declared loss, apart from the drift.
@@ -41,7 +42,7 @@ pub(crate) fn is_later_chain_needed(
     // The line to its first pose can meet the area.
     let needs_pose = start <= robot.left_at && (!scope.zones.is_empty() || scope.circle.is_some());
     Ok(has_run
-        || !robot.lost_declarations.is_empty()
+        || robot.lost_ranges.iter().any(LostRange::has_declaration)
         || can_declare_earlier_loss(index, min_age_ns)?
         || (needs_pose && has_block(&|it| it.bounds.is_some())?))
 }

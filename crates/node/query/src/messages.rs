@@ -140,8 +140,7 @@ pub(crate) struct RobotNeed {
     pub(crate) revocations: Revocations,
     /// The replica that attaches records. Every other one leaves a window to it, unless it expects to hold more of that.
     pub(crate) lookup_node: Option<NodeId>,
-    /// Those of its lost ranges that declare a loss of their own.
-    pub(crate) lost_declarations: Vec<LostRange>,
+    pub(crate) lost_ranges: Vec<LostRange>,
 }
 
 /// Asks what a replica holds of some robots, and which of it a query needs.
@@ -188,6 +187,8 @@ pub(crate) struct StreamSearch {
     pub(crate) unreadable: Vec<(SequenceRange, bool)>,
     /// Whether entries that can declare a loss in the window are unreadable or lost.
     pub(crate) lacks_loss_declaration: bool,
+    /// The result of [`crate::lost_ranges::find_missing_predecessors`].
+    pub(crate) missing_predecessors: SequenceSet,
     /// Whether the stream has a fork whose records could not be read.
     pub(crate) is_fork_unreadable: bool,
     /// The entries of `needed` that each stand for a tombstone, which another replica need not have yet.

@@ -9,6 +9,7 @@ use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet, StoredRecord,
 
 use crate::context_budget::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
 use crate::expiry::WindowExpiry;
+use crate::lost_ranges::Recovery;
 use crate::presence_proof::PresenceProof;
 use crate::reconcile::Portion;
 use crate::views::StreamViews;
@@ -60,6 +61,7 @@ pub(crate) struct Omissions {
     unreadable: Vec<(DefectRecord, bool)>,
     /// The arguments of [`WindowExpiry::add_to_record`].
     expiries: Vec<(StreamKey, u64, WindowExpiry)>,
+    pub(crate) recovery: Recovery,
 }
 
 impl Omissions {
@@ -68,6 +70,7 @@ impl Omissions {
             && self.last_retained.is_empty()
             && self.discontinuities.is_empty()
             && self.expiries.is_empty()
+            && self.recovery.is_empty()
             && !self.has_unreadable()
     }
 
@@ -106,6 +109,7 @@ impl Omissions {
         self.expiries
             .iter()
             .for_each(|(stream, end, expiry)| expiry.add_to_record(*stream, *end, &mut evidence.record));
+        self.recovery.add_to_record(&mut evidence.record);
         let mut add_finding = |kind, chain, first, last, detail| {
             evidence.findings.push(FindingRecord {
                 id: None,
@@ -248,6 +252,7 @@ impl RobotPlan {
         self.omissions.recoveries.extend(later.omissions.recoveries);
         self.omissions.unreadable.extend(later.omissions.unreadable);
         self.omissions.expiries.extend(later.omissions.expiries);
+        self.omissions.recovery = later.omissions.recovery;
         self.is_available &= later.is_available;
         self.has_loss_declaration |= later.has_loss_declaration;
         self.lacks_loss_declaration |= later.lacks_loss_declaration;

@@ -14,7 +14,7 @@ use futures::future::{join_all, try_join_all};
 use crate::QueryError;
 use crate::fetch::Fetcher;
 use crate::hedge::spawn_task;
-use crate::lost_ranges::iter_lost_ranges;
+use crate::lost_ranges::{Recovery, iter_lost_ranges};
 use crate::messages::{ContainsEntries, IndexLookup, Need, RobotNeed, Scope, ShardResponse};
 use crate::plan::{RobotPlan, skip_records};
 use crate::presence_proof::PresenceProof;
@@ -44,7 +44,7 @@ fn create_lookup(state: &ControlState, scope: &Scope, needs: &[(Arc<Robot>, Need
             need: need.clone(),
             revocations: Revocations::new(robot),
             lookup_node: None,
-            lost_declarations: iter_lost_ranges(state, robot.id).filter(|it| it.max_declared_age_ns > 0).collect(),
+            lost_ranges: iter_lost_ranges(state, robot.id).collect(),
         }
     };
     let needs_maps = needs.iter().any(|(_, need)| matches!(need, Need::Window { .. }));
@@ -129,16 +129,20 @@ impl Planner {
             for (((robot, need), streams), presence) in std::mem::take(&mut needs).into_iter().zip(robots).zip(proofs) {
                 let has_entries = |views: &StreamViews| views.iter_searches().any(|search| !search.is_absence);
                 let is_registered = |seal: &cbb_format::Seal| robot.get_key(seal.key_id).is_some();
+                let recovery = Recovery::find(&self.shards.state, robot.id, &streams);
                 if presence.as_ref().is_some_and(|proof| !proof.iter_seals().all(is_registered)) {
                     needs.push((robot, Need::Window { accepts_seals: false }));
                 } else if presence.is_some() {
-                    plans.push(RobotPlan { presence, ..RobotPlan::new(robot, is_quorum) });
+                    let mut plan = RobotPlan { presence, ..RobotPlan::new(robot, is_quorum) };
+                    plan.omissions.recovery = recovery;
+                    plans.push(plan);
                 } else if !streams.iter().all(|(_, views)| views.is_searched()) {
                     needs.push((robot, need));
                 } else if !streams.iter().all(|(_, views)| has_entries(views)) {
                     needs.push((robot, Need::Window { accepts_seals: false }));
                 } else {
                     let mut plan = RobotPlan::from_views(robot, is_quorum, &streams, &replica_sets);
+                    plan.omissions.recovery = recovery;
                     // An import adds nothing to an unbroken run of a robot's only chain, except a fork.
                     if matches!(need, Need::Window { .. }) && self.shards.state.imports.has_robot(&plan.robot) {
                         plan.is_available &= plan.spans_window && plan.robot.chains.len() == 1;

@@ -110,10 +110,6 @@ impl AnswerCheck<'_> {
             Reason::UncleanRestart => true,
             Reason::Expired => self.truth.expiry.is_some(),
             Reason::Overflow => self.truth.overflowed_robots.contains(&robot),
-            // A known issue: the finding of a loss outlasts the import of entries that a revoked key has sealed.
-            Reason::RecorderLoss => {
-                self.truth.administration.is_revoked(robot) && !self.truth.administration.disasters.is_empty()
-            }
             Reason::Fork | Reason::Gap => self.truth.restored_robots.contains(&robot),
             // A revoked key gives no coverage, and an enrolment that was never confirmed starts no robot.
             Reason::NotSealed | Reason::BacklogPending => {

@@ -21,6 +21,7 @@ pub fn check_health(world: &World, truth: &Truth) -> Result<(), String> {
         }
     }
     let nodes = check_nodes(world)?;
+    log_streams(&nodes);
     check_third_copies(&nodes, truth)?;
     check_fork_findings(&nodes[0], truth)
 }
@@ -42,6 +43,20 @@ pub fn check_nodes(world: &World) -> Result<Vec<Arc<Node>>, String> {
         nodes.push(node);
     }
     Ok(nodes)
+}
+
+/// Logs what each member holds of each robot, for a replay with `RUST_LOG=cbb_dst=debug`.
+fn log_streams(nodes: &[Arc<Node>]) {
+    for node in nodes.iter().filter(|_| tracing::enabled!(tracing::Level::DEBUG)) {
+        for robot in node.control.get_state().robots.iter() {
+            for stream in node.store.list_streams(robot.id) {
+                let (key, ranges, is_forked) = (stream.key, stream.ranges, stream.is_forked);
+                let ranges =
+                    ranges.iter().map(|range| format!("{} {:.6}", range.sequences, range.last_hash.to_string()));
+                tracing::debug!(%node.id, robot.name, %robot.id, owner = ?node.control.get_state().robots.get_by_chain(&key.chain).map(|it| &it.name), imports = ?Vec::from_iter(node.control.get_state().imports.iter().map(|it| it.0)), ?key.class, is_forked, ranges = ?Vec::from_iter(ranges), %key.chain);
+            }
+        }
+    }
 }
 
 /// Returns the index of the robot that has `id` in `state`.

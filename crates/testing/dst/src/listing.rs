@@ -168,6 +168,10 @@ impl Listing {
     }
 
     pub fn from_answer(answer: &Answer) -> Result<Self, ReadError> {
+        for record in answer.get_robots().iter().filter(|robot| robot.is_incomplete()).map(|robot| robot.get_record()) {
+            let spans = answer.get_summary().incomplete.iter().filter(|span| span.robot == record.name);
+            tracing::debug!(record.name, ?record.defects, ?record.returned_ranges, ?record.chains, spans = ?Vec::from_iter(spans));
+        }
         let (mut events, mut payloads) = (Vec::new(), answer.payload_reader());
         for event in answer.events().filter(|event| !cbb_format::system::is_system_type(event.event_type())) {
             let (interval, payload) = (event.interval(), payloads.read(&event)?.map(<[u8]>::to_vec));

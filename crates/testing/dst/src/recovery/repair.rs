@@ -116,8 +116,9 @@ async fn check_served_events(simulation: &Simulation, end_time: i64) -> Result<(
         if let Some(error) = listing.witness_error {
             return Err(format!("P6: the bundle of {site} does not verify with the witness: {error}"));
         }
-        let lost_count = listing.summary.incomplete.iter().filter(|span| span.reason == Reason::RecorderLoss).count();
-        investigator.truth.lock().count("lost spans after the imports", lost_count);
+        if let Some(span) = listing.summary.incomplete.iter().find(|span| span.reason == Reason::RecorderLoss) {
+            return Err(format!("every disk is imported, and the bundle of {site} has {span:?}"));
+        }
         hashes.extend(listing.events.iter().map(|event| event.hash));
     }
     let mut truth = investigator.truth.lock();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cbb_format::NANOSECONDS_PER_SECOND;
+use cbb_format::{FindingKind, NANOSECONDS_PER_SECOND};
 
 use super::driver::{Driver, RetentionRule};
 use super::finish_run;
@@ -60,11 +60,57 @@ fn recovers_everything_after_a_rollback_of_all_nodes() {
     counters.into_iter().for_each(|name| assert!(outcome.counts[name] > 0, "the run has no {name}"));
 }
 
+/// Rolls all nodes back by `duration` of recording, and runs until the cluster has reported the loss of robot 0.
+async fn lose_entries(driver: &mut Driver<'_>, duration: Duration) {
+    let (lost_since, nodes) = (driver.get_time(), 0..driver.simulation.world.servers.len());
+    let images = nodes.clone().map(|node| (node, driver.get_server(node).take_image(0))).collect();
+    driver.run_load(duration).await;
+    driver.apply_retention().await;
+    driver.install_images(images, lost_since);
+    nodes.for_each(|node| driver.get_server(node).switch_on());
+    let find_loss = async |driver: &mut Driver<'_>| {
+        let state = driver.get_server(0).get_node().ok_or("node 1 has not started")?.control.get_state();
+        let mut findings = state.findings.iter_robot(state.robots.get_by_name("robot-0").unwrap().id);
+        let has_loss = findings.any(|record| record.finding.kind == FindingKind::RecorderLoss);
+        has_loss.then_some(()).ok_or("robot-0 has no recorder_loss finding".to_owned())
+    };
+    driver.run_load_until(find_loss).await;
+}
+
+/// Runs `schedule` without ordinary faults and without an archive, and then imports every disk.
+fn run_with_imports(schedule: impl AsyncFnOnce(&mut Driver<'_>) + Send + 'static) -> Outcome {
+    let setup = Setup { has_other_site: true, ..Setup::default() };
+    run_schedule(1, Variant::default(), setup, async move |simulation| {
+        let mut driver = Driver::new(simulation, false);
+        (driver.load.fault_probability, driver.load.question_probability) = (0.0, 0.002);
+        driver.run_load(Duration::from_secs(2)).await;
+        schedule(&mut driver).await;
+        finish_run(driver).await;
+    })
+}
+
 #[test]
-#[should_panic(expected = "a recovered span is still called lost")]
-fn known_issue_revoked_robot_keeps_recorder_loss_after_its_events_are_imported() {
-    let span_count = run_with_defect(None).counts["lost spans after the imports"];
-    assert_eq!(span_count, 0, "a recovered span is still called lost");
+fn forked_robot_has_no_recorder_loss_after_its_longer_branch_is_imported() {
+    let outcome = run_with_imports(async |driver| {
+        let image = driver.simulation.world.robots[0].machine.disk.copy_after_power_loss(0);
+        driver.run_load(Duration::from_secs(2)).await;
+        driver.simulation.world.robots[0].restore_image(image).unwrap();
+        driver.simulation.world.robots[0].boot();
+        driver.run_load(Duration::from_secs(4)).await;
+        lose_entries(driver, Duration::from_secs(4)).await;
+    });
+    assert_eq!(outcome.violations, [""; 0]);
+    assert!(outcome.counts["fork spans"] > 0);
+}
+
+#[test]
+fn entries_that_expired_on_an_imported_disk_are_no_recorder_loss() {
+    let outcome = run_with_imports(async |driver| {
+        driver.retention_rule = Some(RetentionRule { event_type: None, max_age_seconds: 1 });
+        lose_entries(driver, Duration::from_secs(10)).await;
+    });
+    assert_eq!(outcome.violations, [""; 0]);
+    assert!(outcome.counts["events that must stay expired"] > 0);
 }
 
 #[test]
