@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use cbb_control_state::{ControlState, QUORUM_SIZE, ReplicaSet, Robot, Shard};
 use cbb_evidence::{Interval, RobotRecord, SiteScope};
-use cbb_format::{NodeId, StoredRecord, StreamKey};
+use cbb_format::{NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
+use cbb_replica::is_recorder_record;
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 
@@ -15,9 +16,10 @@ use crate::QueryError;
 use crate::fetch::Fetcher;
 use crate::hedge::spawn_task;
 use crate::lost_ranges::{Recovery, iter_lost_ranges};
-use crate::messages::{ContainsEntries, IndexLookup, Need, RobotNeed, Scope, ShardResponse};
+use crate::messages::{ContainsEntries, IndexLookup, Need, ReadRecords, RobotNeed, Scope, ShardResponse};
 use crate::plan::{RobotPlan, skip_records};
 use crate::presence_proof::PresenceProof;
+use crate::reconcile::Portion;
 use crate::revocation::Revocations;
 use crate::shard_client::{QuorumReplies, ShardClient, list_replica_sets};
 use crate::views::{StreamViews, group_by_stream};
@@ -201,7 +203,7 @@ impl Planner {
                 views.into_iter().zip([lookup]).for_each(|(views, lookup)| views.add_spare_view(spare_node, lookup));
             }
         }
-        streams.retain(|stream, _| !self.shards.state.robots.is_misfiled(stream));
+        self.remove_foreign_streams(&mut streams).await;
         let is_complete_since_window = complete_since.is_some_and(|time| time <= scope.window.from);
         streams.values_mut().for_each(|views| views.is_complete_since_window = is_complete_since_window);
         self.compare_branches(&mut streams).await;
@@ -210,6 +212,29 @@ impl Planner {
             streams.values_mut().for_each(|views| views.omit_entries_in_flight(now));
         }
         Ok((streams, is_quorum))
+    }
+
+    /// Removes the streams that are stored under the id of a robot and are not that robot's. Another history of the
+    /// cluster can have given the id to another robot, or to a shard's recorder robot, whose chains are never registered.
+    async fn remove_foreign_streams(&self, streams: &mut Streams) {
+        let robots = &self.shards.state.robots;
+        streams.retain(|stream, _| !robots.is_misfiled(stream));
+        let unregistered = streams.iter().filter(|(stream, _)| robots.get_by_chain(&stream.chain).is_none());
+        let checks = unregistered
+            .map(|(&stream, views)| async move { self.is_recorder_stream(stream, views).await.then_some(stream) });
+        for stream in join_all(Vec::from_iter(checks)).await.into_iter().flatten() {
+            streams.remove(&stream);
+        }
+    }
+
+    /// Returns whether a replica shows that a node wrote `stream`.
+    async fn is_recorder_stream(&self, stream: StreamKey, views: &StreamViews) -> bool {
+        let Some(last) = views.get_end_sequence().checked_sub(1) else { return false };
+        let request = ReadRecords { stream, sequences: SequenceSet::from_iter([SequenceRange::new(last, last)]) };
+        let Some(Portion { mut holders, .. }) = views.split(&request.sequences, &[]).pop() else { return false };
+        let parse = |_, bytes| async move { StoredRecord::parse_all(&bytes).map_err(|error| error.to_string()) };
+        let records = self.fetcher.holders.call(&mut holders, &request, parse).await.unwrap_or_default();
+        records.first().is_some_and(|record| is_recorder_record(record.get_summary()))
     }
 
     /// Sets `is_same_branch` of the streams on which all replicas agree.

@@ -18,6 +18,7 @@ mod time;
 pub use ingest::{ConnectedRobot, SubmitError, Trust};
 pub use options::ReplicaOptions;
 pub use quorum::WriteError;
+pub use recorder_chain::is_recorder_record;
 pub use repair::{ForeignStream, MissingCopies, ReplicaRanges, find_common_sequences};
 pub use replica::{Replica, ReplicaStatus};
 pub use stats::{ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS, LaneStats, Stats};

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cbb_format::system::{Genesis, SystemEvent};
+use cbb_format::system::{Genesis, SHUTDOWN, SystemEvent};
 use cbb_format::{
     ChainId, Compression, DecodedSegment, Entry, FormatError, Hash, Header, Payload, RobotId, SaltSeed, SealBody,
     Segment, SegmentBuilder, ShardId, StoredRecord, StreamClass, StreamKey, Summary, Token,
@@ -23,6 +23,12 @@ struct Chain {
     head: Option<Token>,
     /// The last record, if its write failed. It is saved first, so that the chain has no hole.
     unsaved: Option<StoredRecord>,
+}
+
+/// Returns whether `summary` is of a record that a node wrote. In boot 0, a robot has only a genesis entry and a shutdown.
+pub fn is_recorder_record(summary: &Summary) -> bool {
+    let sequence = summary.range.sequences.last;
+    sequence > 0 && (summary.last.boot, summary.last.hlc) == (0, sequence + 1) && !summary.has_type(SHUTDOWN)
 }
 
 impl Context {

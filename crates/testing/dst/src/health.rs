@@ -53,7 +53,7 @@ fn log_streams(nodes: &[Arc<Node>]) {
                 let (key, ranges, is_forked) = (stream.key, stream.ranges, stream.is_forked);
                 let ranges =
                     ranges.iter().map(|range| format!("{} {:.6}", range.sequences, range.last_hash.to_string()));
-                tracing::debug!(%node.id, robot.name, %robot.id, owner = ?node.control.get_state().robots.get_by_chain(&key.chain).map(|it| &it.name), imports = ?Vec::from_iter(node.control.get_state().imports.iter().map(|it| it.0)), ?key.class, is_forked, ranges = ?Vec::from_iter(ranges), %key.chain);
+                tracing::debug!(%node.id, robot.name, %robot.id, ?key.class, is_forked, ranges = ?Vec::from_iter(ranges), %key.chain);
             }
         }
     }

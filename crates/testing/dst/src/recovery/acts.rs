@@ -188,6 +188,8 @@ impl Driver<'_> {
         let (robot, site, counter) = match (variant, unused_robot) {
             (1, Some(unused_robot)) => {
                 robots[unused_robot].erase_flash(Some(&key));
+                // An import retires a robot at the time at which its key was enrolled under another name.
+                self.lock_truth().first_change_times.entry(robot).or_insert(time);
                 (unused_robot, SITE, "reused keys")
             }
             (2, _) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cbb_format::{FindingKind, NANOSECONDS_PER_SECOND};
+use cbb_format::{FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, StoredRecord, StreamKey, Summary};
 
 use super::driver::{Driver, RetentionRule};
 use super::finish_run;
@@ -79,7 +79,7 @@ async fn lose_entries(driver: &mut Driver<'_>, duration: Duration) {
 
 /// Runs `schedule` without ordinary faults and without an archive, and then imports every disk.
 fn run_with_imports(schedule: impl AsyncFnOnce(&mut Driver<'_>) + Send + 'static) -> Outcome {
-    let setup = Setup { has_other_site: true, ..Setup::default() };
+    let setup = Setup { has_witness: true, has_other_site: true, ..Setup::default() };
     run_schedule(1, Variant::default(), setup, async move |simulation| {
         let mut driver = Driver::new(simulation, false);
         (driver.load.fault_probability, driver.load.question_probability) = (0.0, 0.002);
@@ -111,6 +111,29 @@ fn entries_that_expired_on_an_imported_disk_are_no_recorder_loss() {
     });
     assert_eq!(outcome.violations, [""; 0]);
     assert!(outcome.counts["events that must stay expired"] > 0);
+}
+
+/// A rolled-back cluster can split a shard, and give its recorder robot the id that a robot has in the restored state.
+#[test]
+fn recorder_chain_under_the_id_of_a_robot_leaves_that_robot_complete() {
+    let outcome = run_with_imports(async |driver| {
+        let node = driver.get_server(0).get_node().unwrap();
+        let robot = node.control.get_state().robots.get_by_name("robot-0").unwrap().clone();
+        let token = node.replica.save_recorder_entry(robot.shard, "cbb.test", &[]).await.unwrap();
+        let streams =
+            driver.simulation.world.servers.iter().filter_map(|server| server.get_node()).flat_map(|node| {
+                node.store.list_all_streams().into_iter().map(move |stream| (node.clone(), stream.key))
+            });
+        let (holder, key) = streams.into_iter().find(|(_, key)| key.chain == token.chain).unwrap();
+        let records = holder.store.read_records(&key, SequenceRange::ALL, usize::MAX).await.unwrap().records;
+        let change_robot = |record: StoredRecord| {
+            let summary = Summary { stream: StreamKey { robot: robot.id, ..key }, ..record.get_summary().clone() };
+            record.replace_summary(summary)
+        };
+        node.replica.save_records(records.into_iter().map(change_robot).collect()).await.unwrap();
+        driver.run_load(Duration::from_secs(2)).await;
+    });
+    assert_eq!(outcome.violations, [""; 0]);
 }
 
 #[test]
