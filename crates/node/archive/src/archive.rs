@@ -420,6 +420,18 @@ impl Archive {
         self.context.cancel_if_stalled(self.context.apply_retention(plan, is_dry_run, report_progress)).await
     }
 
+    /// Returns the sequences of `chain` whose payloads the holds of `plan` keep, by the records that this node has of `robot`.
+    pub async fn find_held_sequences(
+        &self,
+        plan: &RetentionPlan,
+        robot: RobotId,
+        chain: cbb_format::ChainId,
+    ) -> Result<cbb_format::SequenceSet, ArchiveError> {
+        let mut streams = self.context.store.list_streams(robot);
+        streams.retain(|status| status.key.chain == chain);
+        self.context.find_held_records(plan, &streams, &[SequenceRange::ALL].into_iter().collect()).await
+    }
+
     /// Returns the robots with a withheld payload that the log could not decide in the latest retention pass.
     pub fn list_withheld_robots(&self) -> Vec<RobotId> {
         let (shards, robots) = (self.context.list_written_shards(), self.context.withheld_robots.lock());

@@ -149,14 +149,10 @@ impl Context {
         for status in streams {
             self.collect_due_entries(&status.key, plan.get_latest_cutoff(), &mut table).await?;
         }
-        let mut held = SequenceSet::default();
-        if let Some(due) = table.levels.last().map(|it| &it.ranges.sequences).filter(|due| !due.is_empty()) {
-            for status in streams {
-                for &range in self.find_held_entries(plan, status).await?.payloads.intersect(due).get_ranges() {
-                    held.insert(self.widen_to_records(&status.key, range).await?);
-                }
-            }
-        }
+        let held = match table.levels.last().map(|level| &level.ranges.sequences).filter(|due| !due.is_empty()) {
+            Some(due) => self.find_held_records(plan, streams, due).await?,
+            None => SequenceSet::default(),
+        };
         decision.held_entry_count += held.intersect(&table.matching).get_count();
         for DueEntries { ranges, added } in table.levels {
             let added = added.subtract(&held);
@@ -180,6 +176,22 @@ impl Context {
             decision.add_change(ExpiryChange::Release { chain, release });
         }
         Ok(())
+    }
+
+    /// Returns the sequences of the records of `streams` in which the holds of `plan` keep a payload among `due`.
+    pub async fn find_held_records(
+        &self,
+        plan: &RetentionPlan,
+        streams: &[StreamStatus],
+        due: &SequenceSet,
+    ) -> Result<SequenceSet, ArchiveError> {
+        let mut held = SequenceSet::default();
+        for status in streams {
+            for &range in self.find_held_entries(plan, status).await?.payloads.intersect(due).get_ranges() {
+                held.insert(self.widen_to_records(&status.key, range).await?);
+            }
+        }
+        Ok(held)
     }
 
     /// Adds each extent of `stream` to `table`, and each hot record that was received before `latest_cutoff`.

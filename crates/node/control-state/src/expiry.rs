@@ -19,19 +19,23 @@ fn estimate_length(change: &ExpiryChange) -> usize {
     100 + name_bytes + 20 * sequences.get_ranges().len()
 }
 
-/// Returns the commands that commit `changes`. With a `policy_version`, they fail after a change of a rule or a hold.
-pub fn create_expiry_commands(policy_version: Option<u64>, changes: &[ExpiryChange]) -> Vec<Command> {
+/// Splits `changes` into parts of which each fits in one command.
+pub fn split_changes(changes: &[ExpiryChange]) -> impl Iterator<Item = &[ExpiryChange]> {
     let mut byte_count = 0;
-    let has_room = |change: &ExpiryChange, _: &ExpiryChange| {
+    changes.chunk_by(move |change, _| {
         byte_count += estimate_length(change);
         let is_full = byte_count >= COMMAND_BYTES;
         byte_count = if is_full { 0 } else { byte_count };
         !is_full
-    };
+    })
+}
+
+/// Returns the commands that commit `changes`. With a `policy_version`, they fail after a change of a rule or a hold.
+pub fn create_expiry_commands(policy_version: Option<u64>, changes: &[ExpiryChange]) -> Vec<Command> {
     let create_command = |changes: &[ExpiryChange]| {
         Command::Retention(RetentionCommand::ExtendExpirySet { policy_version, changes: changes.to_vec() })
     };
-    changes.chunk_by(has_room).map(create_command).collect()
+    split_changes(changes).map(create_command).collect()
 }
 
 impl ControlState {

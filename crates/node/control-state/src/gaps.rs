@@ -273,6 +273,7 @@ impl ControlState {
         let mut reporter = None;
         if !self.lineage.has_eras() {
             self.end_any_era(self.version.saturating_sub(1), i64::MIN);
+            self.await_all_lost_replicas(self.get_passed_time());
         }
         match command {
             LineageCommand::StartEra { nonce } => self.start_era(nonce),

@@ -169,6 +169,12 @@ impl ControlState {
         self.iter_own_marks().rfind(|own| own.era == mark.era).is_some_and(|own| own.version >= mark.version)
     }
 
+    /// Returns the first era in which the history of `other` has left this one. It identifies that history, because
+    /// each of its later states gives the same era.
+    pub fn find_fork_era(&self, other: &Self) -> Option<u64> {
+        other.iter_own_marks().find(|mark| !self.descends_from(mark)).map(|mark| mark.era)
+    }
+
     /// Returns the latest state of `era` whose changes this state has.
     pub(crate) fn find_known_mark(&self, era: u64) -> Option<EraMark> {
         let own_mark = self.iter_own_marks().rfind(|mark| mark.era == era);

@@ -77,16 +77,6 @@ impl ControlState {
         commands
     }
 
-    /// Returns the commands that add what only `superseded` has expired. It returns none while this state has an active
-    /// hold that `superseded` did not know, which can cover those events. The next retention pass then decides.
-    fn list_expiry_commands(&self, superseded: &Self) -> Vec<Command> {
-        let known_times = BTreeSet::from_iter(superseded.holds.iter().map(|hold| hold.created_at));
-        if self.holds.iter().any(|hold| hold.released_at.is_none() && !known_times.contains(&hold.created_at)) {
-            return Vec::new();
-        }
-        create_expiry_commands(None, &self.expiry_set.list_missing_changes(&superseded.expiry_set))
-    }
-
     /// Returns the command that revokes or spends the token `old`, if this state still accepts it.
     fn create_token_command(&self, old: &AccessToken) -> Option<Command> {
         let (digest, known) = (old.digest, self.access.tokens.get(&old.digest).filter(|it| it.revoked_at.is_none())?);
@@ -135,7 +125,7 @@ impl ControlState {
     }
 
     /// Returns the first restoration that `superseded` lacks.
-    fn find_own_restoration(&self, superseded: &Self) -> Option<&Restoration> {
+    pub(crate) fn find_own_restoration(&self, superseded: &Self) -> Option<&Restoration> {
         self.restorations.iter().find(|own| superseded.restorations.iter().all(|other| other.id != own.id))
     }
 

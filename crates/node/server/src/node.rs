@@ -159,7 +159,7 @@ impl Node {
         let tasks = TaskGroup::default();
         let (audit_clock, audit_control) = (clock.clone(), control.clone());
         let audit_options = AuditOptions {
-            directory: data_directory.join("audit"),
+            directory: data_directory.join(crate::audit::AUDIT_DIRECTORY_NAME),
             single_copy_file,
             started_at: bound_at,
             requires_two_copies: config.http.min_audit_copies == 2,

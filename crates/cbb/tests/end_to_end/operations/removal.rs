@@ -143,6 +143,8 @@ async fn removed_nodes_hand_off_what_they_acknowledged_and_redirect_their_robot(
     }
     wait_until("the import has ended", async || find_pending_import(&cluster).await.is_none().then_some(())).await;
     assert_event_is_served(&cluster).await;
+    let audit = cluster.run("audit").await.stdout;
+    assert_eq!(["node.hand_off", "node.finish_hand_off"].map(|action| audit.matches(action).count() >= 2), [true; 2]);
 
     // Like a robot of a warehouse, this one knows only removed nodes.
     let path = cluster.get_path("cart/robot.toml");

@@ -366,6 +366,46 @@ fn robot_that_a_restoration_recovers_after_the_declarations_awaits_its_lost_repl
 }
 
 #[test]
+fn first_era_awaits_the_replicas_that_an_earlier_release_has_declared_lost() {
+    let mut state = create_state(3, 3);
+    populate_site(&mut state, 1);
+    for node in [NodeId(1), NodeId(2)] {
+        state
+            .apply(Command::SetNodeStatus { node, status: NodeStatus::Lost, time: 10, actor: "alice".into() })
+            .unwrap();
+    }
+    assert!(list_awaited_nodes(&state).is_empty());
+    state.apply(Command::Lineage(LineageCommand::StartEra { nonce: 1 })).unwrap();
+    assert_eq!(list_awaited_nodes(&state), [[1, 2]]);
+}
+
+#[test]
+fn other_history_is_awaited_until_two_of_its_disks_are_imported() {
+    let mut state = create_state(3, 3);
+    populate_site(&mut state, 1);
+    let [mut other, ancestor] = [state.clone(), state.clone()];
+    for (state, nonce) in [(&mut state, 1), (&mut other, 2)] {
+        state.apply(Command::Lineage(LineageCommand::StartEra { nonce })).unwrap();
+    }
+    assert!(state.list_history_imports(&ancestor, 10).is_empty());
+    let fork_era = state.find_fork_era(&other).unwrap();
+    let await_disks = Command::Atomic(state.list_history_imports(&other, 10));
+    let resolve_disk = |node| Command::Import(ImportCommand::ResolveHistoryDisk { fork_era, node: NodeId(node) });
+    let own_disk = DiskOwner { node: NodeId(1), since: 0 };
+    for (command, expected) in [
+        (await_disks.clone(), &[vec![1, 2, 3]][..]),
+        (Command::Import(ImportCommand::ResolveDisk(own_disk)), &[vec![1, 2, 3]]),
+        (resolve_disk(1), &[vec![2, 3]]),
+        (await_disks.clone(), &[vec![2, 3]]),
+        (resolve_disk(2), &[]),
+        (await_disks, &[]),
+    ] {
+        state.apply(command).unwrap();
+        assert_eq!(list_awaited_nodes(&state), expected);
+    }
+}
+
+#[test]
 fn hold_whose_name_was_reused_is_recovered_under_another_name() {
     let create_hold = |state: &mut ControlState, site, from, created_at| {
         let selection = HoldSelection { site, from, to: 9, ..Default::default() };
@@ -399,7 +439,7 @@ fn hold_whose_name_was_reused_is_recovered_under_another_name() {
 }
 
 #[test]
-fn recovers_the_expiry_set_unless_a_later_hold_is_active() {
+fn recovers_the_expiry_set_or_defers_it_while_a_later_hold_is_active() {
     use cbb_expiry::{ExpiredRanges, ExpiryChange, TypeSelection};
     for has_later_hold in [false, true] {
         let mut old = create_state(3, 3);
@@ -418,5 +458,6 @@ fn recovers_the_expiry_set_unless_a_later_hold_is_active() {
         }
         recover_changes(&mut state, &old);
         assert_eq!(state.expiry_set.list_missing_changes(&old.expiry_set).len(), usize::from(has_later_hold));
+        assert_eq!(state.imports.deferred_expiries.iter_chains(&HoldTimes::new()).count(), usize::from(has_later_hold));
     }
 }

@@ -49,6 +49,15 @@ impl Context {
         }
     }
 
+    /// Whether only a new declaration can end the wait of `robot` for lost replicas on this node.
+    pub(super) fn needs_declaration(&self, robot: RobotId) -> bool {
+        let is_deciding = || {
+            let undecided = self.ingest.declarations.0.lock();
+            undecided.range((robot, ChainId::ZERO)..).next().is_some_and(|((owner, _), _)| *owner == robot)
+        };
+        !is_deciding() && self.create_resolution(robot).is_some()
+    }
+
     /// Returns the command after which `robot` awaits no lost replica, if it awaits one.
     fn create_resolution(&self, robot: RobotId) -> Option<Command> {
         let state = self.control.get_state();

@@ -319,7 +319,7 @@ impl Connection {
     ) -> io::Result<Infallible> {
         let Self { context, session, .. } = self;
         let mut hole_checker = HoleChecker::default();
-        let (mut segment_count, mut is_prioritized) = (0, false);
+        let (mut segment_count, mut is_prioritized, mut has_declared) = (0, false, false);
         loop {
             while self.unanswered_bytes.load(Ordering::Relaxed) >= MAX_UNANSWERED_BYTES {
                 self.has_answered.notified().await;
@@ -350,6 +350,10 @@ impl Connection {
                     .await;
                     segment_count += 1;
                 }
+                // No message asks for a declaration, but a robot sends one whenever its primary connection changes.
+                RobotMessage::TimeRequest { .. } if has_declared && context.needs_declaration(session.robot) => {
+                    return Err(io::Error::other("a pending import needs the robot's current holdings"));
+                }
                 RobotMessage::TimeRequest { monotonic_time } => {
                     self.unanswered_bytes.fetch_add(get_cost(0), Ordering::Relaxed);
                     session.send(
@@ -361,7 +365,10 @@ impl Connection {
                 RobotMessage::Position(bytes) => {
                     position = PresentedPosition::new(&context.control, &public_key, bytes)
                 }
-                RobotMessage::Holdings(holdings) => hole_checker.check_holdings(context, session, holdings),
+                RobotMessage::Holdings(holdings) => {
+                    has_declared = true;
+                    hole_checker.check_holdings(context, session, holdings);
+                }
                 RobotMessage::Hello { .. } => {
                     return Err(create_error(io::ErrorKind::InvalidData, "Hello was sent twice".to_owned()));
                 }

@@ -55,7 +55,7 @@ impl Rpc for ReadChain {
 /// Returns all members, ordered so that the first [`COPY_COUNT`] keep `chain`:
 /// its writer, then nodes of other failure domains by rendezvous hashing. Among those, nodes with the
 /// writer's labels come first, which keeps the copies reachable in a warehouse that is cut off. Draining nodes come last.
-pub(super) fn rank_holders(state: &ControlState, chain: Hash, writer: NodeId) -> Vec<NodeId> {
+pub(crate) fn rank_holders(state: &ControlState, chain: Hash, writer: NodeId) -> Vec<NodeId> {
     let writer_domain = state.nodes.get(writer).map(|node| &node.failure_domain);
     let writer_labels = state.nodes.get(writer).map(|node| &node.labels);
     let mut members: Vec<_> = state.nodes.iter_members().collect();
@@ -71,6 +71,11 @@ pub(super) fn rank_holders(state: &ControlState, chain: Hash, writer: NodeId) ->
 /// Returns the nodes that keep the chain of `head`.
 pub(super) fn list_holders(state: &ControlState, head: &AuditHead) -> Vec<NodeId> {
     rank_holders(state, head.chain, head.node).into_iter().take(COPY_COUNT).collect()
+}
+
+/// Returns the chain of the file called `name`, if that is a copy of one.
+pub(crate) fn parse_chain_file_name(name: &str) -> Option<Hash> {
+    name.strip_suffix(FILE_EXTENSION)?.parse().ok()
 }
 
 pub(super) fn get_node_name(state: &ControlState, node: NodeId) -> String {
@@ -248,7 +253,7 @@ impl Copies {
     pub(super) async fn list_local_chains(&self) -> Vec<Hash> {
         let directory = self.directory.clone();
         let names = self.run_on_disk(move |file_system| file_system.list_directory(&directory)).await;
-        names.unwrap_or_default().iter().filter_map(|name| name.strip_suffix(FILE_EXTENSION)?.parse().ok()).collect()
+        names.unwrap_or_default().iter().filter_map(|name| parse_chain_file_name(name)).collect()
     }
 
     pub(super) fn note_durable_head(&self, head: AuditHead) {

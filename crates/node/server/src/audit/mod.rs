@@ -12,6 +12,7 @@ mod chain;
 mod copies;
 mod gaps;
 mod handover;
+mod imported;
 mod listing;
 mod repair;
 mod single_copies;
@@ -25,7 +26,7 @@ use std::time::Duration;
 use cbb_archive::{ArchiveError, EncryptedObjects};
 use cbb_consensus::Control;
 use cbb_control_state::ControlState;
-use cbb_format::{NodeId, SigningKey};
+use cbb_format::{Hash, NodeId, SigningKey};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
 use tokio::sync::mpsc;
@@ -34,6 +35,7 @@ pub(crate) use archived::ArchivedLengths;
 use attestation::Attester;
 pub use chain::Act;
 use copies::Copies;
+pub(crate) use copies::{parse_chain_file_name, rank_holders};
 use handover::Handover;
 pub(crate) use handover::count_sole_copies;
 pub use listing::AuditQuery;
@@ -41,6 +43,8 @@ pub(crate) use single_copies::SingleCopyFile;
 pub use writer::AuditError;
 use writer::{MAX_QUEUED_ACTS, QueuedAct, queue_act};
 
+/// The directory of the chains, in the data directory.
+pub(crate) const AUDIT_DIRECTORY_NAME: &str = "audit";
 /// Longer details are replaced by their start and their digest.
 const MAX_DETAILS_BYTES: usize = 256 << 10;
 
@@ -111,6 +115,11 @@ impl AuditLog {
                 serde_json::json!({ "truncated": start, "sha256": cbb_crypto::sha256(&[details.as_bytes()]) });
         }
         queue_act(&self.queue, act, None).await
+    }
+
+    /// Saves the copy `bytes` of `chain`, which is from an imported disk. Returns what it omits, if anything.
+    pub(crate) async fn import_chain(&self, chain: Hash, bytes: bytes::Bytes) -> Result<Option<String>, String> {
+        self.copies.import_chain(chain, bytes).await
     }
 
     /// Lets `node` attest its entries up to now. This must precede its removal, after which it commits nothing.

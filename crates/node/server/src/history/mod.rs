@@ -1,6 +1,7 @@
 //! Connects the cold tier to the control plane: shards, retention, holds and operators' jobs.
 
 mod adoption;
+mod deferred_expiries;
 mod hold_check;
 mod holds;
 mod indexed_objects;
@@ -79,6 +80,7 @@ impl History {
 /// Lets the cold tier use the components that started after it.
 pub(crate) fn connect_node(node: &Arc<Node>) {
     let _ = node.history.cluster.node.set(Arc::downgrade(node));
+    node.tasks.spawn(deferred_expiries::decide_deferred_expiries(Arc::downgrade(node)));
     jobs::register_handler(node);
     hold_check::register_handler(node);
     salvaged_copies::register_handler(node);

@@ -10,9 +10,10 @@ use cbb_control_state::ControlState;
 use cbb_platform::{Platform, WorkClass};
 use cbb_storage::{DamageKind, Store, StoreConfig, StreamStatus};
 
-use super::disk_owner::read_disk_owner;
+use super::disk_owner::{infer_disk_owner, read_disk_owner};
 use super::protocol::{ImportChannel, ImportError, ImportRequest, ImportResponse};
 use super::sender::{ImportReport, Sender, list_robot_streams};
+use crate::audit::{AUDIT_DIRECTORY_NAME, parse_chain_file_name};
 
 struct HttpChannel<'a> {
     client: &'a Client,
@@ -63,6 +64,27 @@ fn derive_import_name(states: &[&ControlState], streams: &[StreamStatus]) -> Str
     format!("disk-{}", hex::encode(&cbb_crypto::sha256(&[&bytes]).0[..6]))
 }
 
+/// Sends each chain of the audit log in `directory`. Returns the cause for each one that was not saved completely.
+async fn send_audit_chains(
+    platform: &Platform,
+    directory: &Path,
+    channel: &HttpChannel<'_>,
+) -> Result<Vec<String>, ImportError> {
+    let mut omissions = Vec::new();
+    for path in list_paths(platform, &directory.join(AUDIT_DIRECTORY_NAME)).await? {
+        let Some(chain) = path.file_name().and_then(|name| parse_chain_file_name(name.to_str()?)) else { continue };
+        let file_system = platform.file_system.clone();
+        match platform.run_blocking(WorkClass::Disk, move || file_system.salvage_file(&path)).await {
+            Ok((bytes, _)) => {
+                let request = ImportRequest::SaveAuditChain { chain, bytes: bytes.into() };
+                omissions.extend(channel.send_request(request).await?.refused_changes);
+            }
+            Err(error) => omissions.push(format!("audit chain {chain}: {error}")),
+        }
+    }
+    Ok(omissions)
+}
+
 /// Verifies and saves what `directory` holds. It changes no file. `cold_backend` has the objects of `directory/cold`.
 pub async fn import_directory(
     platform: &Platform,
@@ -85,7 +107,11 @@ pub async fn import_directory(
     }
 
     let channel = HttpChannel { client, name: derive_import_name(&states, &streams) };
-    let (mut sender, owner) = (Sender::new(&channel, &store), read_disk_owner(platform, directory).await);
+    let owner = match read_disk_owner(platform, directory).await {
+        None => infer_disk_owner(platform, directory, &states).await,
+        owner => owner,
+    };
+    let mut sender = Sender::new(&channel, &store);
     sender.report.omissions = state_errors;
     let mut damage_reports = store.take_damage_reports();
     while let Ok(damage) = damage_reports.try_recv() {
@@ -95,5 +121,28 @@ pub async fn import_directory(
     }
     sender.send_states(&states, owner.map(|owner| owner.node), &streams).await?;
     sender.send_streams(&streams, report_progress).await?;
-    sender.finish(owner).await
+    // An audit chain that is damaged hides no event, so the disk still ends the wait for its records.
+    let audit_omissions = send_audit_chains(platform, directory, &channel).await?;
+    let mut report = sender.finish(owner).await?;
+    report.omissions.extend(audit_omissions);
+    Ok(report)
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_format::NodeId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn infers_the_owner_of_each_directory_of_the_last_release() {
+        let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../cbb/tests/fixtures/version-3/cluster");
+        for id in 1..=3 {
+            let (platform, directory) = (Platform::system(), fixture.join(format!("node-{id}/data")));
+            assert_eq!(read_disk_owner(&platform, &directory).await, None);
+            let (states, _) = read_states(&platform, &directory).await.unwrap();
+            let owner = infer_disk_owner(&platform, &directory, &Vec::from_iter(&states)).await;
+            assert_eq!(owner.map(|owner| (owner.node, owner.since)), Some((NodeId(id), 0)));
+        }
+    }
 }

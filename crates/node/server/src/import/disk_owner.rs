@@ -1,19 +1,57 @@
 //! The file that says which node has used a data directory, and since when. The identity file is kept elsewhere.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
-use cbb_control_state::DiskOwner;
+use cbb_control_state::{ControlState, DiskOwner};
 use cbb_format::NodeId;
 use cbb_platform::{Platform, WorkClass};
 
+use crate::audit::{AUDIT_DIRECTORY_NAME, rank_holders};
+
 const FILE_NAME: &str = "owner.json";
+/// In release 0.1.0, two peers observed each node, and each peer listed its observed nodes in this file.
+const GENERATION_FILE_NAME: &str = "generation";
+const OBSERVER_COUNT: usize = 2;
 
 /// Returns the owner of `data_directory`. Earlier releases recorded none.
 pub(super) async fn read_disk_owner(platform: &Platform, data_directory: &Path) -> Option<DiskOwner> {
     let (file_system, path) = (platform.file_system.clone(), data_directory.join(FILE_NAME));
     serde_json::from_slice(&platform.run_blocking(WorkClass::Disk, move || file_system.read_file(&path)).await.ok()?)
         .ok()
+}
+
+/// Returns the only node of `state` that can have listed `observed_nodes` in release 0.1.0.
+fn find_observer(state: &ControlState, observed_nodes: &BTreeSet<NodeId>) -> Option<NodeId> {
+    let is_observer = |observer: NodeId, node: NodeId| {
+        let holders = rank_holders(state, cbb_crypto::sha256(&[&node.0.to_le_bytes()]), node);
+        holders.into_iter().filter(|holder| *holder != node).take(OBSERVER_COUNT).any(|holder| holder == observer)
+    };
+    let members = || state.nodes.iter_members().map(|node| node.id);
+    let mut candidates = Vec::new();
+    for candidate in members().filter(|node| !observed_nodes.contains(node)) {
+        let expected_nodes = BTreeSet::from_iter(members().filter(|node| is_observer(candidate, *node)));
+        // The file also keeps the nodes that were observed before a change of the members.
+        candidates.extend(expected_nodes.is_subset(observed_nodes).then_some((expected_nodes.len(), candidate)));
+    }
+    let (max_count, observer) = *candidates.iter().max()?;
+    (candidates.iter().filter(|(count, _)| *count == max_count).count() == 1).then_some(observer)
+}
+
+/// Returns the owner of a `data_directory` of release 0.1.0, which has `states`, if its files identify one node.
+pub(super) async fn infer_disk_owner(
+    platform: &Platform,
+    data_directory: &Path,
+    states: &[&ControlState],
+) -> Option<DiskOwner> {
+    let file_system = platform.file_system.clone();
+    let path = data_directory.join(AUDIT_DIRECTORY_NAME).join(GENERATION_FILE_NAME);
+    let bytes = platform.run_blocking(WorkClass::Disk, move || file_system.read_file(&path)).await.ok()?;
+    let (_, generations): (u64, Vec<(NodeId, u64)>) = serde_json::from_slice(&bytes).ok()?;
+    let state = states.iter().max_by_key(|state| state.version)?;
+    let node = find_observer(state, &generations.into_iter().map(|(node, _)| node).collect())?;
+    Some(DiskOwner { node, since: 0 })
 }
 
 /// Records that `node` uses `data_directory`. Call it before the store is opened.

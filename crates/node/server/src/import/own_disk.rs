@@ -155,7 +155,7 @@ pub(crate) async fn watch_lost_replicas(node: Weak<Node>) -> Option<()> {
     let mut handled_imports = BTreeSet::new();
     loop {
         let list_imports = |state: &ControlState| {
-            let imports = state.imports.iter().filter(|(_, import)| import.lost_nodes.contains(&id));
+            let imports = state.imports.iter().filter(|(_, import)| import.awaits_node(id));
             BTreeSet::from_iter(imports.map(|(name, import)| (name.to_owned(), import.started_at)))
         };
         let state = states.wait_for(|state| !list_imports(state).is_subset(&handled_imports)).await.ok()?.clone();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use cbb_api::ApiError;
 use cbb_control_state::{ControlState, DiskOwner, RevocationHead};
-use cbb_format::{ChainId, FleetId, NodeId, SequenceRange};
+use cbb_format::{ChainId, FleetId, Hash, NodeId, SequenceRange};
 use cbb_replica::{ForeignStream, ReplicaRanges};
 use serde::{Deserialize, Serialize};
 
@@ -47,8 +47,11 @@ pub enum ImportRequest {
     Save(Bytes),
     /// Records entries whose receipts on the disk precede a revocation. The replicas can have them with later receipts.
     AddRevocationHeads(Vec<RevocationHead>),
-    /// Ends the import. It names `complete_disk` if the replicas now have everything of that disk.
-    Finish { complete_disk: Option<DiskOwner> },
+    /// Verifies and saves one chain of the audit log.
+    SaveAuditChain { chain: Hash, bytes: Bytes },
+    /// Ends the import. It names `complete_disk` if the replicas now have everything of that disk. The disk has states of
+    /// the other histories with `fork_eras`.
+    Finish { complete_disk: Option<DiskOwner>, fork_eras: BTreeSet<u64> },
 }
 
 /// The result of an [`ImportRequest`]. The fields that do not apply are empty.
@@ -59,6 +62,8 @@ pub struct ImportResponse {
     pub(super) revocation_times: BTreeSet<i64>,
     pub(super) refused_ranges: Vec<(SequenceRange, String)>,
     pub(super) refused_changes: Vec<String>,
+    /// Identifies the history of a merged state, unless that is the cluster's own.
+    pub(super) fork_era: Option<u64>,
 }
 
 impl ImportRequest {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cbb_consensus::{Control, ControlError};
-use cbb_control_state::{Annotation, Command, ControlState, ImportCommand, RECOVERY_PASS_COUNT};
+use cbb_control_state::{Annotation, Command, ControlState, DiskOwner, ImportCommand, RECOVERY_PASS_COUNT};
 use cbb_format::{Finding, FindingKind, FleetId, NodeId, SequenceSet, StoredRecord, StreamClass};
 use cbb_replica::{ForeignStream, Trust};
 
@@ -26,12 +26,20 @@ pub async fn handle_request(node: &Node, name: &str, request: ImportRequest) -> 
             let command = ImportCommand::Begin { name: name.to_owned(), robots, time: node.get_wall_time() };
             node.control.propose(Command::Import(command)).await?;
         }
-        ImportRequest::Merge { .. } | ImportRequest::Save(_) if state.imports.get(name).is_none() => {
+        ImportRequest::Merge { .. } | ImportRequest::Save(_) | ImportRequest::SaveAuditChain { .. }
+            if state.imports.get(name).is_none() =>
+        {
             return Err(ImportError::Invalid(format!("import {name} has ended meanwhile; repeat it")));
         }
         ImportRequest::Merge { state: imported, owner } => {
             check_fleet(&state, imported.fleet.id)?;
-            response.refused_changes = merge_state(&node.control, &imported, owner).await?;
+            response.refused_changes = merge_state(node, &imported, owner).await?;
+            response.fork_era = state.find_fork_era(&imported);
+        }
+        ImportRequest::SaveAuditChain { chain, bytes } => {
+            response
+                .refused_changes
+                .extend(node.audit.import_chain(chain, bytes).await.map_err(ImportError::Unavailable)?);
         }
         ImportRequest::AddRevocationHeads(heads) => {
             propose_commands(&node.control, state.revocation_heads.list_add_commands(heads)).await?;
@@ -50,8 +58,11 @@ pub(super) async fn handle_transfer(
 ) -> Result<ImportResponse, ImportError> {
     let mut response = ImportResponse::default();
     match request {
-        ImportRequest::Begin { .. } | ImportRequest::Merge { .. } | ImportRequest::AddRevocationHeads(_) => {
-            return Err(ImportError::Invalid("a removed node cannot change the registry".to_owned()));
+        ImportRequest::Begin { .. }
+        | ImportRequest::Merge { .. }
+        | ImportRequest::AddRevocationHeads(_)
+        | ImportRequest::SaveAuditChain { .. } => {
+            return Err(ImportError::Invalid("a removed node cannot change the registry or the audit log".to_owned()));
         }
         ImportRequest::Compare(stream) => {
             let state = node.control.get_state();
@@ -67,17 +78,22 @@ pub(super) async fn handle_transfer(
             let result = node.replica.import_records(records, trust, &format!("import {name}")).await;
             response.refused_ranges = result.map_err(|error| ImportError::Unavailable(error.to_string()))?;
         }
-        ImportRequest::Finish { complete_disk } => {
+        ImportRequest::Finish { complete_disk, fork_eras } => {
             propose_commands(&node.control, list_loss_annotations(node).await).await?;
             let state = node.control.get_state();
-            let is_awaited = |owner: NodeId| state.imports.iter().any(|(_, import)| import.lost_nodes.contains(&owner));
-            let resolution = complete_disk.filter(|disk| is_awaited(disk.node)).map(ImportCommand::ResolveDisk);
+            let is_awaited = |owner: NodeId| state.imports.iter().any(|(_, import)| import.awaits_node(owner));
+            let mut commands =
+                Vec::from_iter(complete_disk.filter(|disk| is_awaited(disk.node)).map(ImportCommand::ResolveDisk));
+            if let Some(DiskOwner { node, .. }) = complete_disk.filter(|_| trust == Trust::Member) {
+                commands
+                    .extend(fork_eras.into_iter().map(|fork_era| ImportCommand::ResolveHistoryDisk { fork_era, node }));
+            }
             let end = state
                 .imports
                 .get(name)
                 .filter(|_| trust == Trust::Member)
                 .map(|_| ImportCommand::Finish { name: name.to_owned() });
-            propose_commands(&node.control, resolution.into_iter().chain(end).map(Command::Import).collect()).await?;
+            propose_commands(&node.control, commands.into_iter().chain(end).map(Command::Import).collect()).await?;
         }
     }
     Ok(response)
@@ -91,12 +107,8 @@ fn check_fleet(state: &ControlState, fleet: FleetId) -> Result<(), ImportError> 
 }
 
 /// Commits what only `imported` has, and returns the causes of the changes that were refused.
-async fn merge_state(
-    control: &Control,
-    imported: &ControlState,
-    owner: Option<NodeId>,
-) -> Result<Vec<String>, ControlError> {
-    let mut refusals = Vec::new();
+async fn merge_state(node: &Node, imported: &ControlState, owner: Option<NodeId>) -> Result<Vec<String>, ControlError> {
+    let (control, mut refusals) = (&node.control, Vec::new());
     for _ in 0..RECOVERY_PASS_COUNT {
         refusals = propose_commands(control, control.get_state().list_import_commands(imported)).await?;
     }
@@ -104,6 +116,7 @@ async fn merge_state(
     if let Some(owner) = owner.filter(|_| state.is_being_restored()) {
         refusals.extend(propose_commands(control, state.list_replica_commands(imported, owner)).await?);
     }
+    refusals.extend(propose_commands(control, state.list_history_imports(imported, node.get_wall_time())).await?);
     // This can close a gap, so it follows everything that the gap protects.
     if refusals.is_empty() {
         refusals = propose_commands(control, vec![imported.create_merge_history_command(owner)]).await?;
@@ -156,14 +169,21 @@ fn list_node_names(state: &ControlState, nodes: &BTreeSet<NodeId>) -> String {
 
 /// Returns a sentence for each pending import, which says how to end it.
 pub fn describe_pending_imports(state: &ControlState) -> impl Iterator<Item = String> {
-    state.imports.iter().map(|(name, import)| {
+    let deferral = (!state.imports.deferred_expiries.is_empty()).then(|| {
+        "payloads that an imported history has expired are still served, until every hold has been evaluated".to_owned()
+    });
+    let imports = state.imports.iter().map(|(name, import)| {
         let (robot_count, nodes) = (import.robots.len(), list_node_names(state, &import.lost_nodes));
         let cause = match import.lost_nodes.is_empty() {
             true => "has not ended; if it was interrupted, repeat it".to_owned(),
+            false if import.fork_era.is_some() => format!(
+                "awaits the disks that {nodes} had in another history of this cluster; run `cbb node import` for each"
+            ),
             false => format!("awaits the disks of {nodes}; start these nodes or run `cbb node import`"),
         };
         format!("import {name} of {robot_count} robot(s) {cause}, or give it up with `cbb node abandon-import {name}`")
-    })
+    });
+    imports.chain(deferral)
 }
 
 /// Returns the command that ends the pending import `name`, and records what can be lost with it.

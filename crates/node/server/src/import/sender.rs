@@ -54,12 +54,13 @@ enum Tiers {
 pub(super) struct Sender<'a, C> {
     channel: &'a C,
     store: &'a Store,
+    fork_eras: BTreeSet<u64>,
     pub report: ImportReport,
 }
 
 impl<'a, C: ImportChannel> Sender<'a, C> {
     pub fn new(channel: &'a C, store: &'a Store) -> Self {
-        Self { channel, store, report: ImportReport::default() }
+        Self { channel, store, fork_eras: BTreeSet::new(), report: ImportReport::default() }
     }
 
     /// Marks the robots of `streams` as pending, and then commits what only `states` have.
@@ -78,7 +79,9 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
         self.channel.send_request(ImportRequest::Begin { fleet, robots, chains }).await?;
         for state in states {
             let request = ImportRequest::Merge { state: Box::new(ControlState::clone(state)), owner };
-            self.report.omissions.extend(self.channel.send_request(request).await?.refused_changes);
+            let response = self.channel.send_request(request).await?;
+            self.report.omissions.extend(response.refused_changes);
+            self.fork_eras.extend(response.fork_era);
         }
         Ok(())
     }
@@ -111,7 +114,7 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
     /// Ends the import of the disk of `owner`.
     pub async fn finish(self, owner: Option<DiskOwner>) -> Result<ImportReport, ImportError> {
         let complete_disk = owner.filter(|_| self.report.omissions.is_empty());
-        self.channel.send_request(ImportRequest::Finish { complete_disk }).await?;
+        self.channel.send_request(ImportRequest::Finish { complete_disk, fork_eras: self.fork_eras }).await?;
         Ok(self.report)
     }
 

@@ -32,8 +32,7 @@ async fn record_brake_event(cluster: &TestCluster) -> Timestamp {
 /// Imports the old directories of the nodes at `indexes`, and asserts that the event since `start` is then served.
 async fn assert_import_serves_event(cluster: &TestCluster, indexes: std::ops::Range<usize>, start: Timestamp) {
     for index in indexes {
-        let directory = cluster.nodes.get_node_data_directory(index).with_extension("old");
-        cluster.run(&format!("node import {}", directory.display())).await.assert_success();
+        import_old_directory(cluster, index).await;
     }
     let selection = format!("{} --robot cart", close_window(cluster, start, &["cart"]).await);
     wait_until("the event is served", async || {
@@ -148,6 +147,61 @@ async fn import_of_the_later_disks_closes_the_gap_and_resumes_archiving() {
     assert_eq!(list_gap_states(&cluster).await, ["closed"]);
     record_with(&cluster, "door", "", &[]).await;
     archive_everything(&cluster).await;
+}
+
+async fn has_pending_import(cluster: &TestCluster) -> bool {
+    let output = cluster.run("status").await;
+    assert!(output.stdout.contains("Robots"), "{output:?}");
+    output.stdout.contains("abandon-import")
+}
+
+async fn import_old_directory(cluster: &TestCluster, index: usize) {
+    let directory = cluster.nodes.get_node_data_directory(index).with_extension("old");
+    cluster.run(&format!("node import {}", directory.display())).await.assert_success();
+}
+
+#[tokio::test]
+async fn one_disk_of_a_lost_history_returns_its_audit_entries_and_leaves_the_events_of_the_others_unavailable() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    save_data_directories(&cluster).await;
+    cluster.run("site create yard").await.assert_success();
+    let lost_entries = wait_until_audit_committed(&cluster).await;
+    let third_node = cluster.nodes.client().with_single_endpoint(2);
+    let has_site =
+        async || third_node.get_json::<Value>("/v1/sites").await.ok()?.to_string().contains("yard").then_some(());
+    wait_until("the third node has the later state", has_site).await;
+    cluster.nodes.stop_node(2).await.unwrap();
+    let start = record_brake_event(&cluster).await;
+    let selection = select_since(start);
+    restart_nodes(&cluster, swap_with_old_directory).await;
+
+    import_old_directory(&cluster, 2).await;
+    let answer = run_query(&cluster, &selection).await;
+    assert_eq!((&answer["events"], list_reasons(&answer)), (&json!([]), vec!["cart replicas_unavailable".to_owned()]));
+    assert!(has_pending_import(&cluster).await);
+
+    import_old_directory(&cluster, 0).await;
+    assert!(!has_pending_import(&cluster).await);
+    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["brake"]);
+    let entries = list_audit_entries(&cluster).await;
+    assert!(lost_entries.iter().any(|entry| entry["action"] == "site.create"));
+    assert!(lost_entries.iter().all(|entry| entries.as_array().unwrap().contains(entry)), "{entries}");
+}
+
+#[tokio::test]
+async fn robot_that_is_already_connected_ends_its_wait_for_the_disks_of_a_lost_history() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    save_data_directories(&cluster).await;
+    cluster.run("site create yard").await.assert_success();
+    record_brake_event(&cluster).await;
+    restart_nodes(&cluster, swap_with_old_directory).await;
+    let _agent = RunningAgent::start(&cluster, "cart", "");
+    wait_until("the robot has declared the lost entries", async || {
+        cluster.run("findings").await.stdout.contains("no replica holds them").then_some(())
+    })
+    .await;
+    import_old_directory(&cluster, 0).await;
+    wait_until("the import has ended", async || (!has_pending_import(&cluster).await).then_some(())).await;
 }
 
 /// The three nodes see the same as a warehouse that is cut off.

@@ -1,12 +1,13 @@
 //! `cbb node import` of a data directory that a restore has left behind.
 
+use jiff::Timestamp;
 use serde_json::json;
 
 use super::{destroy_node, enroll_robot, record_event, restore_cluster};
 use crate::harness::{TestCluster, list_field, wait_until};
 use crate::operations::workload::query_site;
 use crate::robot_faults::copy_directory;
-use crate::robot_session::run_agent;
+use crate::robot_session::{run_agent, select_since};
 
 pub(super) async fn wait_for_copies(cluster: &TestCluster) {
     wait_until("every replica has the events", async || {
@@ -91,6 +92,48 @@ async fn import_of_an_old_disk_revives_no_payload_that_a_later_disk_has_expired(
         cluster.run(&format!("node import {disk}")).await.assert_success();
         assert_eq!(read_payload().await, json!(null));
     }
+}
+
+#[tokio::test]
+async fn import_takes_over_the_expiries_that_an_unknown_hold_does_not_cover() {
+    let (cluster, start) = (TestCluster::start_with(3, "[archive]\nlocal_compaction = true\n").await, Timestamp::now());
+    for robot in ["cart", "gate"] {
+        enroll_robot(&cluster, robot).await;
+    }
+    cluster.run("backup --output backup").await.assert_success();
+    for robot in ["cart", "gate"] {
+        let event = json!({"type": "scan", "payload": "secret"}).to_string();
+        run_agent(&cluster, robot, "", &event).await.assert_success();
+    }
+    let selection = select_since(start);
+    wait_for_copies(&cluster).await;
+    cluster.nodes.stop_node(2).await.unwrap();
+    copy_directory(cluster.nodes.get_node_data_directory(2), &cluster.get_path("old-disk"));
+    cluster.nodes.start_node(2).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    let list_robots_with_payload = async || {
+        let mut events = query_site(&cluster).await["events"].take();
+        assert_eq!(list_field(&events, "type"), ["scan"; 2]);
+        events.as_array_mut().unwrap().retain(|event| event["payload_base64"].is_string());
+        Vec::from_iter(list_field(&events, "robot").into_iter().map(str::to_owned))
+    };
+    cluster.run("retention set --type scan --max-age 1s").await.assert_success();
+    wait_until("the payloads have expired", async || {
+        cluster.run("retention apply").await.assert_success();
+        list_robots_with_payload().await.is_empty().then_some(())
+    })
+    .await;
+    restore_without_disks(&cluster).await;
+    cluster.run("node import old-disk").await.assert_success();
+    cluster.run(&format!("hold create claim {selection} --robot gate")).await.assert_success();
+    assert_eq!(list_robots_with_payload().await, ["cart", "gate"]);
+
+    cluster.run("node import disk-0").await.assert_success();
+    wait_until("the holds have been evaluated", async || {
+        (!cluster.run("status").await.stdout.contains("are still served")).then_some(())
+    })
+    .await;
+    assert_eq!(list_robots_with_payload().await, ["gate"]);
 }
 
 #[tokio::test]

@@ -1,0 +1,112 @@
+//! The expiries of another history that wait, because this history has a hold that the other one did not know.
+//!
+//! Only a query can tell what a hold covers, so the shards' primaries subtract that and commit the rest.
+
+use std::collections::BTreeSet;
+
+use cbb_expiry::ExpiryChange;
+use cbb_format::ChainId;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::expiry::split_changes;
+use crate::*;
+
+/// The creation times of some holds. A hold keeps its time when an import renames or copies it.
+pub type HoldTimes = BTreeSet<i64>;
+
+/// The deferred changes of the expiry set, by their chain and the holds that their history knew.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DeferredExpiries(
+    #[serde(deserialize_with = "crate::index::deserialize_map")] OrdMap<HoldTimes, ChainChanges>,
+);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct ChainChanges(#[serde(deserialize_with = "crate::index::deserialize_map")] OrdMap<ChainId, Vec<ExpiryChange>>);
+
+fn get_chain(change: &ExpiryChange) -> ChainId {
+    let (ExpiryChange::Expire { chain, .. } | ExpiryChange::Release { chain, .. }) = change;
+    *chain
+}
+
+impl DeferredExpiries {
+    /// Whether no change waits.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Iterates over the holds that each history knew.
+    pub fn iter_known_holds(&self) -> impl Iterator<Item = &HoldTimes> {
+        self.0.keys()
+    }
+
+    /// Iterates over the chains and changes of the history that knew `known_holds`.
+    pub fn iter_chains(&self, known_holds: &HoldTimes) -> impl Iterator<Item = (&ChainId, &Vec<ExpiryChange>)> {
+        self.0.get(known_holds).into_iter().flat_map(|chains| &chains.0)
+    }
+
+    fn contains(&self, known_holds: &HoldTimes, change: &ExpiryChange) -> bool {
+        let changes = self.0.get(known_holds).and_then(|chains| chains.0.get(&get_chain(change)));
+        changes.is_some_and(|changes| changes.contains(change))
+    }
+
+    pub(crate) fn insert(&mut self, known_holds: HoldTimes, changes: Vec<ExpiryChange>) {
+        for change in changes {
+            if !self.contains(&known_holds, &change) {
+                let chains = self.0.entry(known_holds.clone()).or_default();
+                chains.0.entry(get_chain(&change)).or_default().push(change);
+            }
+        }
+    }
+
+    pub(crate) fn remove(&mut self, known_holds: &HoldTimes, changes: &[ExpiryChange]) {
+        let Some(ChainChanges(chains)) = self.0.get_mut(known_holds) else { return };
+        for change in changes {
+            let mut remainder = chains.remove(&get_chain(change)).unwrap_or_default();
+            remainder.retain(|other| other != change);
+            if !remainder.is_empty() {
+                chains.insert(get_chain(change), remainder);
+            }
+        }
+        if chains.is_empty() {
+            self.0.remove(known_holds);
+        }
+    }
+}
+
+impl ControlState {
+    /// Iterates over the active holds that are not among `known_holds`.
+    pub fn iter_unknown_holds(&self, known_holds: &HoldTimes) -> impl Iterator<Item = &Hold> {
+        let holds = self.holds.iter().map(|hold| &**hold);
+        holds.filter(|hold| hold.released_at.is_none() && !known_holds.contains(&hold.created_at))
+    }
+
+    /// Returns the commands that add what only `superseded` has expired, or that defer it.
+    pub(crate) fn list_expiry_commands(&self, superseded: &Self) -> Vec<Command> {
+        let known_holds = HoldTimes::from_iter(superseded.holds.iter().map(|hold| hold.created_at));
+        let mut changes = self.expiry_set.list_missing_changes(&superseded.expiry_set);
+        let mut commands = match self.iter_unknown_holds(&known_holds).next() {
+            None => create_expiry_commands(None, &std::mem::take(&mut changes)),
+            Some(_) => Vec::new(),
+        };
+        commands.extend(self.list_deferrals(&known_holds, changes));
+        // The other history can have ended before it had decided its own deferred changes.
+        let deferred = &superseded.imports.deferred_expiries;
+        for known_holds in deferred.iter_known_holds() {
+            let changes = deferred.iter_chains(known_holds).flat_map(|(_, changes)| changes.iter().cloned());
+            commands.extend(self.list_deferrals(known_holds, changes.collect()));
+        }
+        commands
+    }
+
+    fn list_deferrals(&self, known_holds: &HoldTimes, mut changes: Vec<ExpiryChange>) -> Vec<Command> {
+        changes.retain(|change| !self.imports.deferred_expiries.contains(known_holds, change));
+        let create_command = |changes: &[ExpiryChange]| {
+            Command::Import(ImportCommand::DeferExpiries {
+                known_holds: known_holds.clone(),
+                changes: changes.to_vec(),
+            })
+        };
+        split_changes(&changes).map(create_command).collect()
+    }
+}
