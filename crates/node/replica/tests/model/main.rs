@@ -1,9 +1,11 @@
-//! An exhaustive model of quorum writes, changes of replicas and disk rollback.
+//! An exhaustive model of quorum writes, changes of replicas, disk rollback, removals and imports.
 
 mod protocol;
+mod removal;
 mod state;
 
 use protocol::{Defect, IS_DURABLE, IS_VISIBLE, Protocol};
+use removal::{IS_AWAITED, Removal, RemovalDefect};
 use state::NodeSet;
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
@@ -83,6 +85,22 @@ fn finds_every_planted_defect() {
         let model = Protocol { defect: Some(defect), ..model };
         let checker = build_checker(model).spawn_dfs().join();
         let path = checker.discovery(IS_DURABLE).or_else(|| checker.discovery(IS_VISIBLE));
+        println!("{defect:?}: {:?}", path.unwrap_or_else(|| panic!("{defect:?} violates no property")).into_actions());
+    }
+}
+
+#[test]
+fn record_of_removed_nodes_is_awaited_until_it_is_imported() {
+    let checker = Removal(None).checker().spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn finds_every_planted_defect_of_a_removal() {
+    use RemovalDefect::*;
+    for defect in [CopyBeforeLossIsCommitted, AwaitCurrentSetOnly, ResolveBeforeSave, ResolveByAnyDisk] {
+        let path = Removal(Some(defect)).checker().spawn_bfs().join().discovery(IS_AWAITED);
         println!("{defect:?}: {:?}", path.unwrap_or_else(|| panic!("{defect:?} violates no property")).into_actions());
     }
 }
