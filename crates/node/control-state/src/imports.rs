@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cbb_expiry::ExpiryChange;
-use cbb_format::NodeId;
+use cbb_format::{ChainId, NodeId, ShardId};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,10 @@ pub enum ImportCommand {
     AwaitHistoryDisks { fork_era: u64, replicas: ReplicaSet, robots: BTreeSet<String>, time: i64 },
     /// States that the replicas have everything of the disk that `node` had in the history of `fork_era`.
     ResolveHistoryDisk { fork_era: u64, node: NodeId },
+    /// Registers the transparency log of the history of `fork_era`.
+    AddLog { fork_era: u64, log: Box<ImportedLog> },
+    /// Registers chains with records of such a log, each with the shard in which it was written.
+    AddLogChains(BTreeMap<ChainId, ShardId>),
     /// Keeps `changes` until the holds that are not among `known_holds` have been subtracted.
     DeferExpiries { known_holds: HoldTimes, changes: Vec<ExpiryChange> },
     /// Removes `changes` from those that were deferred with `known_holds`.
@@ -72,6 +76,7 @@ pub struct Imports {
     /// The fork era and the node of each disk of another history that has been imported completely.
     history_disks: Arc<BTreeSet<(u64, NodeId)>>,
     pub deferred_expiries: DeferredExpiries,
+    pub logs: ImportedLogs,
 }
 
 impl Imports {
@@ -167,6 +172,8 @@ impl ControlState {
                     import.lost_nodes.retain(|other| *other != node || import.fork_era != Some(fork_era));
                 });
             }
+            ImportCommand::AddLog { fork_era, log } => self.imports.logs.insert(fork_era, *log),
+            ImportCommand::AddLogChains(chains) => self.add_log_chains(chains),
             ImportCommand::DeferExpiries { known_holds, changes } => {
                 self.imports.deferred_expiries.insert(known_holds, changes);
             }

@@ -1,5 +1,7 @@
 //! Assembles the log proofs of a bundle.
 
+mod imported_logs;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
@@ -221,17 +223,8 @@ impl Context {
             shards.iter().map(|proof| proof.log_index).chain(roster.iter().map(|proof| proof.log_index)).max();
         self.wait_until_cosigned(last_index, deadline).await;
 
-        let mut assembler = Assembler {
-            reader: LogReader::new(self, self.control.get_state()),
-            checkpoints: BTreeMap::new(),
-            later_checkpoints: BTreeMap::new(),
-        };
-        for proof in shards {
-            let paths = skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default();
-            for (proof, (size, path)) in std::iter::repeat_n(proof, paths.len()).zip(paths) {
-                assembler.get_checkpoint(size).shards.push(ShardProof { path, ..proof });
-            }
-        }
+        let mut assembler = Assembler::new(LogReader::new(self, self.control.get_state()));
+        assembler.add_shards(shards).await?;
         if let Some(proof) = roster {
             for (size, path) in skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default() {
                 assembler.get_checkpoint(size).rosters.push(RosterProof { path, ..proof.clone() });
@@ -241,6 +234,7 @@ impl Context {
         let mut proofs = assembler.finish().await?;
         let unread_trees = self.add_statements(&cosigned_state, &mut proofs).await?;
         self.request_relog(&state, logged, &proofs, &unread_trees).await;
+        self.add_imported_proofs(&state, request, &mut proofs).await;
         Ok(proofs)
     }
 
@@ -457,7 +451,22 @@ struct Assembler<'a> {
     later_checkpoints: BTreeMap<u64, Vec<SizedCheckpoint>>,
 }
 
-impl Assembler<'_> {
+impl<'a> Assembler<'a> {
+    fn new(reader: LogReader<'a>) -> Self {
+        Self { reader, checkpoints: BTreeMap::new(), later_checkpoints: BTreeMap::new() }
+    }
+
+    /// Adds each of `shards` with its paths in the log.
+    async fn add_shards(&mut self, shards: Vec<ShardProof>) -> Result<(), LogError> {
+        for proof in shards {
+            let paths = skip_lost(self.prove_entry(proof.log_index).await)?.unwrap_or_default();
+            for (proof, (size, path)) in std::iter::repeat_n(proof, paths.len()).zip(paths) {
+                self.get_checkpoint(size).shards.push(ShardProof { path, ..proof });
+            }
+        }
+        Ok(())
+    }
+
     fn get_checkpoint(&mut self, size: u64) -> &mut CheckpointProofs {
         self.checkpoints.get_mut(&size).expect("prove_entry adds each size that it returns")
     }

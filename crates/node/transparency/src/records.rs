@@ -205,7 +205,10 @@ impl Context {
         })
     }
 
-    async fn fetch_segment(&self, address: RecordAddress) -> Result<Bytes, LogError> {
+    async fn fetch_segment(&self, mut address: RecordAddress) -> Result<Bytes, LogError> {
+        if let Some(location) = self.control.get_state().imports.logs.get_location(&address.chain) {
+            address.shard = location.shard;
+        }
         if self.control.get_state().shards.get(address.shard).is_none() {
             self.control.confirm_version().await?;
         }

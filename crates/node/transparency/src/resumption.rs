@@ -273,8 +273,10 @@ impl HeadSearch<'_> {
 
 impl Context {
     async fn scan_chains(&self, shard: ShardId, robot: RobotId) -> Result<LastRecords, StoreError> {
-        let mut chains = Vec::new();
-        for status in self.store.list_streams(robot) {
+        let (mut chains, logs) = (Vec::new(), self.control.get_state().imports.logs.clone());
+        // The trees in a relocated chain are those of another shard.
+        let is_relocated = |chain| logs.get_location(&chain).is_some_and(|location| location.is_relocated);
+        for status in self.store.list_streams(robot).into_iter().filter(|status| !is_relocated(status.key.chain)) {
             let Some(last) = status.ranges.last().map(|range| range.sequences.last) else { continue };
             let page = self.store.read_metadata(&status.key, SequenceRange::new(last, last), usize::MAX).await?;
             chains.push((page.records.last().map(|record| record.summary.last.wall_time), status.key, last));

@@ -74,7 +74,8 @@ impl Context {
     /// Returns the answer of each replica of the chain's robot that gives one.
     pub async fn compare_stream(&self, stream: ForeignStream) -> Vec<ReplicaRanges> {
         let state = self.control.get_state();
-        let Some(robot) = state.robots.get_by_chain(&stream.chain).map(|robot| robot.id) else { return Vec::new() };
+        let robot = state.robots.get_by_chain(&stream.chain).map(|robot| robot.id);
+        let Some(robot) = robot.or_else(|| state.find_log_chain_robot(&stream.chain)) else { return Vec::new() };
         let request = &CompareStream { robot, stream };
         let call = async |node| {
             let timeout = if self.control.is_node_live(node) { COMPARISON_TIMEOUT } else { SUSPECT_CALL_TIMEOUT };

@@ -1,11 +1,11 @@
 //! The messages of an import.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cbb_api::ApiError;
 use cbb_control_state::{ControlState, DiskOwner, RevocationHead};
-use cbb_format::{ChainId, FleetId, Hash, NodeId, SequenceRange};
+use cbb_format::{ChainId, FleetId, Hash, NodeId, SequenceRange, ShardId};
 use cbb_replica::{ForeignStream, ReplicaRanges};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,8 @@ pub enum ImportRequest {
     Save(Bytes),
     /// Records entries whose receipts on the disk precede a revocation. The replicas can have them with later receipts.
     AddRevocationHeads(Vec<RevocationHead>),
+    /// Registers the chains of the disk's transparency log, each with its shard. `Compare` and `Save` then accept them.
+    AddLogChains(BTreeMap<ChainId, ShardId>),
     /// Verifies and saves one chain of the audit log.
     SaveAuditChain { chain: Hash, bytes: Bytes },
     /// Ends the import. It names `complete_disk` if the replicas now have everything of that disk. The disk has states of
@@ -64,6 +66,8 @@ pub struct ImportResponse {
     pub(super) refused_changes: Vec<String>,
     /// Identifies the history of a merged state, unless that is the cluster's own.
     pub(super) fork_era: Option<u64>,
+    /// Whether the cluster needs the records of the merged state's transparency log.
+    pub(super) needs_log: bool,
 }
 
 impl ImportRequest {

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use cbb_consensus::{Control, ControlError};
 use cbb_control_state::{Annotation, Command, ControlState, DiskOwner, ImportCommand, RECOVERY_PASS_COUNT};
-use cbb_format::{Finding, FindingKind, FleetId, NodeId, SequenceSet, StoredRecord, StreamClass};
+use cbb_format::{
+    Finding, FindingKind, FleetId, NodeId, RobotId, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
+};
 use cbb_replica::{ForeignStream, Trust};
 
 use super::protocol::{ImportError, ImportRequest, ImportResponse};
@@ -35,6 +37,13 @@ pub async fn handle_request(node: &Node, name: &str, request: ImportRequest) -> 
             check_fleet(&state, imported.fleet.id)?;
             response.refused_changes = merge_state(node, &imported, owner).await?;
             response.fork_era = state.find_fork_era(&imported);
+            if let Some(command) = node.control.get_state().create_log_command(&imported) {
+                node.control.propose(command).await?;
+                response.needs_log = true;
+            }
+        }
+        ImportRequest::AddLogChains(chains) => {
+            node.control.propose(Command::Import(ImportCommand::AddLogChains(chains))).await?;
         }
         ImportRequest::SaveAuditChain { chain, bytes } => {
             response
@@ -61,6 +70,7 @@ pub(super) async fn handle_transfer(
         ImportRequest::Begin { .. }
         | ImportRequest::Merge { .. }
         | ImportRequest::AddRevocationHeads(_)
+        | ImportRequest::AddLogChains(_)
         | ImportRequest::SaveAuditChain { .. } => {
             return Err(ImportError::Invalid("a removed node cannot change the registry or the audit log".to_owned()));
         }
@@ -75,6 +85,11 @@ pub(super) async fn handle_transfer(
         }
         ImportRequest::Save(bytes) => {
             let records = StoredRecord::parse_all(&bytes).map_err(|error| ImportError::Invalid(error.to_string()))?;
+            let chain =
+                records.first().map(|record| record.get_summary().stream.chain).filter(|_| trust == Trust::Member);
+            if let Some(robot) = chain.and_then(|chain| node.control.get_state().find_log_chain_robot(&chain)) {
+                return save_log_records(node, robot, records).await.map(|()| response);
+            }
             let result = node.replica.import_records(records, trust, &format!("import {name}")).await;
             response.refused_ranges = result.map_err(|error| ImportError::Unavailable(error.to_string()))?;
         }
@@ -97,6 +112,18 @@ pub(super) async fn handle_transfer(
         }
     }
     Ok(response)
+}
+
+/// Saves `records`, which are of one chain of an imported log, under the recorder `robot`. A verifier checks their
+/// content against the witnesses' cosignatures, so their seals prove nothing more.
+async fn save_log_records(node: &Node, robot: RobotId, records: Vec<StoredRecord>) -> Result<(), ImportError> {
+    let (chain, class) = (records[0].get_summary().stream.chain, StreamClass::Sealed);
+    let relocate = |record: StoredRecord| {
+        let summary = Summary { stream: StreamKey { robot, chain, class }, ..record.get_summary().clone() };
+        record.replace_summary(summary)
+    };
+    let records = records.into_iter().filter(|record| record.get_summary().stream.chain == chain).map(relocate);
+    node.replica.save_records(records.collect()).await.map_err(|error| ImportError::Unavailable(error.to_string()))
 }
 
 fn check_fleet(state: &ControlState, fleet: FleetId) -> Result<(), ImportError> {

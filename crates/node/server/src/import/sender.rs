@@ -1,9 +1,9 @@
 //! Sends what a disk holds and the replicas lack.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_control_state::{ControlState, DiskOwner, QUORUM_SIZE, RevocationHead};
-use cbb_format::{NodeId, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey};
+use cbb_format::{ChainId, NodeId, SequenceRange, SequenceSet, ShardId, StoredRecord, StreamClass, StreamKey};
 use cbb_query::RECEIPT_MARGIN_NS;
 use cbb_replica::{ForeignStream, ReplicaRanges, find_common_sequences};
 use cbb_storage::{Store, StoreError, StreamStatus};
@@ -55,12 +55,20 @@ pub(super) struct Sender<'a, C> {
     channel: &'a C,
     store: &'a Store,
     fork_eras: BTreeSet<u64>,
+    /// The streams of the transparency logs that the cluster needs, each with the shard in which it was written.
+    log_streams: BTreeMap<ChainId, (ShardId, StreamStatus)>,
     pub report: ImportReport,
 }
 
 impl<'a, C: ImportChannel> Sender<'a, C> {
     pub fn new(channel: &'a C, store: &'a Store) -> Self {
-        Self { channel, store, fork_eras: BTreeSet::new(), report: ImportReport::default() }
+        Self {
+            channel,
+            store,
+            fork_eras: BTreeSet::new(),
+            log_streams: BTreeMap::new(),
+            report: ImportReport::default(),
+        }
     }
 
     /// Marks the robots of `streams` as pending, and then commits what only `states` have.
@@ -82,8 +90,16 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
             let response = self.channel.send_request(request).await?;
             self.report.omissions.extend(response.refused_changes);
             self.fork_eras.extend(response.fork_era);
+            for shard in state.shards.iter().filter(|_| response.needs_log) {
+                let streams = self.store.list_streams(shard.recorder_robot).into_iter();
+                // A reused robot id can name a robot's stream in another state of the disk.
+                let streams = streams
+                    .filter(|stream| states.iter().all(|state| state.robots.get_by_chain(&stream.key.chain).is_none()));
+                self.log_streams.extend(streams.map(|stream| (stream.key.chain, (shard.id, stream))));
+            }
         }
-        Ok(())
+        // An export that has the records then also has their first witness time.
+        self.send_log_streams().await
     }
 
     /// Saves what the replicas lack of `streams`, which are in the order of their keys.
@@ -107,6 +123,23 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
             self.report.known_entries += report.known_entries;
             self.report.omissions.extend(report.omissions);
             report_progress(&self.report);
+        }
+        Ok(())
+    }
+
+    /// Saves what the replicas lack of the disk's transparency log. An unreadable record hides no event, so it is no omission.
+    async fn send_log_streams(&self) -> Result<(), ImportError> {
+        if self.log_streams.is_empty() {
+            return Ok(());
+        }
+        let chains = self.log_streams.iter().map(|(chain, (shard, _))| (*chain, *shard)).collect();
+        self.channel.send_request(ImportRequest::AddLogChains(chains)).await?;
+        let mut sender = Self::new(self.channel, self.store);
+        for (_, stream) in self.log_streams.values() {
+            sender.send_stream(stream).await?;
+        }
+        if let Some(omission) = sender.report.omissions.first() {
+            tracing::warn!(omission, "cannot read a part of the disk's transparency log");
         }
         Ok(())
     }

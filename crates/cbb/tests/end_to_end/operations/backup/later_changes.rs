@@ -394,8 +394,7 @@ async fn robot_that_returns_to_a_new_shard_is_served_although_its_node_is_unreac
 }
 
 #[tokio::test]
-#[should_panic(expected = "the events lost their witness time")]
-async fn known_issue_node_that_was_declared_lost_returns_no_witness_times() {
+async fn node_that_was_declared_lost_returns_its_witness_times() {
     let (cluster, start) = (TestCluster::start().await, Timestamp::now());
     let _witness = start_witness(&cluster, "insurer").await;
     cluster.run("backup --output backup").await.assert_success();
