@@ -152,7 +152,7 @@ impl ControlState {
             let era_end = self.iter_own_marks().rev().take_while(|mark| mark.version >= version).last();
             EraMark { version: version.min(head.version), ..era_end.unwrap_or(head) }
         };
-        let last_index = self.iter_own_marks().size_hint().0 - 1;
+        let last_index = self.iter_own_marks().count() - 1;
         let ancestors = self.iter_own_marks().rev().enumerate().skip(1);
         let ancestors = ancestors.filter(|(distance, _)| distance.is_power_of_two() || *distance == last_index);
         Position {

@@ -225,3 +225,10 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn state_of_an_earlier_release_has_a_position_before_its_first_era() {
+    let state = crate::fixtures::create_state(3, 3);
+    assert!(!state.lineage.has_eras());
+    assert_eq!(state.get_position().head, state.get_head());
+}
