@@ -45,7 +45,8 @@ fn check_input(input: &[u8]) -> Option<()> {
     let (mut mapper, mut result) = (MessageMapper::new(0, Some(Duration::ZERO)), None);
     for (received_at, [topic, payload]) in (0..).step_by(10_000_000_000).zip(split_parts(input).as_chunks().0) {
         let (topic, is_retained) = (str::from_utf8(topic).ok()?, payload.len() % 7 == 0);
-        let message = MqttMessage { topic, payload, is_retained, sent_after: received_at, received_at, clock_offset: 0 };
+        let message =
+            MqttMessage { topic, payload, is_retained, sent_after: received_at, received_at, clock_offset: 0 };
         let outcome = mapper.map_message(message, &mut ValidatingSink);
         assert!(mapper.poll_watermark(received_at, &mut ValidatingSink) <= received_at);
         result = result.or(outcome.ok());
