@@ -45,5 +45,19 @@ A replica now reports its copy only for losses that are committed. The report ne
 declaration, because a cluster without a majority must answer. The simulation declares the second loss in seven phases of the move, and two of them failed before.
 The same reading found two more holes: a third loss dropped a reactivated node from the import, and a restoration awaited no set that it recovered after the declarations.
 
+The model `replica/tests/model/removal.rs` tries every order of declarations, commits, copies, removals and imports, and finds this defect and three planted ones.
+
+## What an import left behind
+
+| Problem | Choice | Rejected |
+|---|---|---|
+| One disk has the whole registry, and closed a gap although events were on two other disks only | The merge starts a pending import for each replica set of that history, before the gap can close. The first era that the cluster lacks identifies the history, so that a member's rolled-back disk does not end the wait | Keeping the gap open until all disks but one are imported. An open gap refuses enrolments and tokens, and a diverged follower would always need an operator |
+| A robot that was already connected never ended its wait, because it declares its holdings only on a new connection | The node closes the connection once | The holdings from the start of the connection, which miss later acknowledgements. A new message, which agents of 0.1.0 do not know |
+| An unknown hold made an import skip every expiry | The changes are deferred in the control state. Each shard's primary evaluates those holds like a retention pass, and commits the rest. The payloads are served until then | Skipping by site or robot, since a hold keeps what its events cite in any chain. Enforcing the deferred changes on reads, which would hide the held payloads from the hold's own query |
+| Imported events were logged again, and so witnessed late | The other log's head is kept, its records are stored under a recorder robot of this history, and an export adds its cosigned leaves. The verifiers already take the earliest time | Relying on a witness that reads the leaves. It supplies the first time only if it still runs and trusts the restored log |
+| A directory of 0.1.0 has no `owner.json` | `audit/generation` lists the nodes that the owner observed, which the placement rule maps back to one node | An option that names the node, which an operator would have to know about |
+
+A restore starts no import for the disks that did not take part, because the operator has accepted their loss, and its gap names the period.
+
 **Tests.** `recovery/lost_replica_tests.rs` of the simulation, the end-to-end tests `operations/removal.rs`, `operations/backup/import.rs` and `operations/backup/later_changes.rs`, `control_state/superseded.rs`,
 and the simulation's recovery seeds, which import every abandoned disk at their end.
