@@ -1793,8 +1793,8 @@ class SettledTimes:
         """Return the time of the last watermark that a loss from `start` does not contradict."""
         limit = start + 10**6
         earlier = [w for w in self.watermarks if w.sequence < loss.sequence]
-        earlier = [w for w in earlier if w[:2] <= (loss.boot, limit)]
-        return earlier[-1].time if earlier and earlier[-1].monotonic_time <= limit else MIN
+        earlier = [w for w in earlier if w[:2] <= (loss.boot, limit) and w.monotonic_time <= limit]
+        return earlier[-1].time if earlier else MIN
 
     def list_promises(self, window: Interval) -> list[bool]:
         """Return whether each boot up to the entry that closes `window` promises watermarks."""

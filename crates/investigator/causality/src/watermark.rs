@@ -106,6 +106,6 @@ impl<'a> SettledTimes<'a> {
         let start = (self.entries[index].boot, start_monotonic_time.saturating_add(MILLISECOND_NS));
         let count = self.watermarks.partition_point(|it| it.index < index && it.position <= start);
         // If an earlier boot read another clock, every positive reading of this one is later than all of that boot.
-        self.watermarks[..count].last().filter(|it| it.position.1 <= start.1).map(|it| it.time)
+        self.watermarks[..count].iter().rfind(|it| it.position.1 <= start.1).map(|it| it.time)
     }
 }

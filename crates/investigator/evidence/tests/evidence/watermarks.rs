@@ -205,6 +205,17 @@ fn loss_from_a_watermark_names_its_source_and_withdraws_nothing_earlier() {
     assert_eq!(answer.get_summary().findings, []);
 }
 
+#[test]
+fn loss_in_a_run_without_an_anchor_starts_no_earlier_than_the_watermark_before_it() {
+    let mut robot = record_steady_robot("cart", 12_000);
+    robot.restart_agent(at(18_000));
+    robot.list_sources(18_000, &["planner"]);
+    // The run can have started at second 12, so the loss alone could be from second 5.
+    robot.declare_loss(18_000, 11_000, name_source("planner"));
+    robot.seal();
+    assert_eq!(evaluate_all(&[robot], select(6000, 10_790)).get_summary().covered, ["cart"]);
+}
+
 /// Returns a robot whose camera records at second 16 a frame from second 11, which is behind a watermark.
 pub fn record_late_frame(name: &str, source: &str) -> Robot {
     let mut robot = record_steady_robot(name, 15_500);
