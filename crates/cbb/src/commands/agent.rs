@@ -60,7 +60,7 @@ pub struct UploadArguments {
     offline: bool,
     /// How long to wait at the end until everything is saved; then exit 3
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
-    drain_timeout: Duration,
+    pub drain_timeout: Duration,
     /// Cap the upload rate [default: from robot.toml]
     #[arg(long, value_name = "BYTES_PER_SECOND")]
     upload_limit: Option<NonZeroU64>,
@@ -177,9 +177,16 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     let directory = arguments.robot_directory.expect("clap requires it without a subcommand");
     let open_robot = || anyhow::Ok(upload.open_robot(&directory)?.with_input_queue(monitor.clone()));
     if let Some(path) = &arguments.socket {
-        // The socket is bound first, so that a wrong path does not leave an unclean boot in the chain.
-        let server = SocketServer::bind(path, monitor.clone())?;
-        let robot = open_robot()?.start(Arc::new(()));
+        // Clients can write once the socket is bound. Only a durable boot shows that a crash has lost their lines.
+        let robot = open_robot()?;
+        let server = match SocketServer::bind(path, monitor.clone()) {
+            Ok(server) => server,
+            Err(error) => {
+                robot.shutdown()?;
+                return Err(error.into());
+            }
+        };
+        let robot = robot.start(Arc::new(()));
         let prepare_shutdown = async {
             stop.await;
             robot.prepare_shutdown(upload.drain_timeout).await

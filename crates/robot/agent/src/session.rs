@@ -88,7 +88,7 @@ impl Session {
     }
 
     /// Reads from the readable stream, executes each line that ends, and appends the responses to `output`.
-    /// Returns whether the stream continues.
+    /// Returns whether the stream continues. The caller then calls [`Session::release_input`].
     pub(crate) async fn handle_input(&mut self, output: &mut Vec<u8>) -> io::Result<bool> {
         let chunk = self.stream.read_chunk(&mut self.buffer);
         match chunk {
@@ -98,8 +98,12 @@ impl Session {
                 self.has_stream_ended = true;
             }
         }
-        self.stream.mark_executed();
         Ok(chunk?.is_some())
+    }
+
+    /// Lets the watermark pass the lines of the last [`Session::handle_input`].
+    pub(crate) fn release_input(&self) {
+        self.stream.mark_executed();
     }
 }
 

@@ -233,6 +233,8 @@ async fn serve_requests(stream: &UnixStream, input: &InputStream, mut session: S
         // The requests of a client that has exited are still recorded.
         session.has_unread_responses =
             session.has_unread_responses || is_open.is_err() || write_responses(stream, &lines, &mut session).is_err();
+        // After a crash, a library reports each unanswered event as dropped. No watermark may have passed that event.
+        session.release_input();
         session.resume_input();
         lines.clear();
         if !matches!(is_open, Ok(true)) {

@@ -116,6 +116,7 @@ async fn serve_requests(
     while stop_time.is_none_or(|time| input.has_unread_input_before(time)) {
         if input.wait_until_readable(Some(Duration::ZERO))? {
             let is_open = session.handle_input(&mut lines).await;
+            session.release_input();
             saved_ranges.drain_into(&mut lines);
             write_responses(output, &mut lines, &mut session).await?;
             if !is_open? {

@@ -19,6 +19,8 @@ pub(crate) struct ClockFile {
     chain: ChainId,
     pub first_boot: u32,
     last_boot: u32,
+    /// Every earlier boot has read another clock. `first_boot` shows no such thing, because a lost write resets it.
+    pub first_possible_boot: Option<u32>,
     /// A recent anchor of one of these boots.
     pub anchor: Option<Anchor>,
     /// A durable entry. A chain that starts after the spool is wiped names it, and so is known to be later.
@@ -26,17 +28,17 @@ pub(crate) struct ClockFile {
 }
 
 impl ClockFile {
-    /// Returns the stored boots if they read the clock `clock_id`.
-    pub fn read(directory: &RobotDirectory, clock_id: &str) -> Option<Self> {
-        directory.read_toml::<Self>(FILE_NAME).unwrap_or_default().filter(|stored| stored.clock_id == clock_id)
+    /// Returns the stored boots, whichever clock they read.
+    pub fn read(directory: &RobotDirectory) -> Option<Self> {
+        directory.read_toml(FILE_NAME).unwrap_or_default()
     }
 
     /// Returns the stored entry, whichever clock its boot read.
     pub fn read_durable_head(directory: &RobotDirectory) -> Option<ChainHead> {
-        directory.read_toml::<Self>(FILE_NAME).unwrap_or_default()?.durable_head
+        Self::read(directory)?.durable_head
     }
 
-    /// Adds the boot of `head` to the `stored` boots, or replaces them if it does not follow them.
+    /// Adds the boot of `head` to the `stored` boots, or replaces them if it does not follow them on the same clock.
     pub fn add_boot(
         directory: &RobotDirectory,
         clock_id: String,
@@ -44,9 +46,24 @@ impl ClockFile {
         head: &SealBody,
         durable_head: Option<ChainHead>,
     ) -> Self {
-        let stored = stored.filter(|it| (it.chain, Some(it.last_boot)) == (head.chain, head.boot.checked_sub(1)));
+        let stored = stored.filter(|stored| stored.chain == head.chain);
+        let first_possible_boot = stored.as_ref().and_then(|stored| match stored.clock_id == clock_id {
+            true => stored.first_possible_boot,
+            false => Some(stored.last_boot.saturating_add(1)),
+        });
+        // A boot that has lost its first entry leaves its number to the next boot.
+        let first_possible_boot = first_possible_boot.map(|boot| boot.min(head.boot));
+        let stored = stored.filter(|it| it.clock_id == clock_id && Some(it.last_boot) == head.boot.checked_sub(1));
         let (first_boot, anchor) = stored.map_or((head.boot, None), |stored| (stored.first_boot, stored.anchor));
-        let file = Self { clock_id, chain: head.chain, first_boot, last_boot: head.boot, anchor, durable_head };
+        let file = Self {
+            clock_id,
+            chain: head.chain,
+            first_boot,
+            last_boot: head.boot,
+            first_possible_boot,
+            anchor,
+            durable_head,
+        };
         file.write(directory);
         file
     }

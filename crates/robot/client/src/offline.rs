@@ -93,7 +93,7 @@ impl OfflineRobot {
             Some(state) => directory.read_signing_key(state.key_id)?,
             None => None,
         };
-        let stored_clock = clock_id.as_ref().and_then(|clock_id| ClockFile::read(&directory, clock_id));
+        let stored_clock = clock_id.as_ref().and_then(|_| ClockFile::read(&directory));
         let predecessor = contents.head.map(|(_, head)| head).or_else(|| ClockFile::read_durable_head(&directory));
         let mut last_boot = None;
         let mut chain = if let Some((state, key)) = state.zip(signing_key) {
@@ -182,6 +182,9 @@ impl OfflineRobot {
         let closed_segments = self.chain.take_closed_segments();
         self.unwritten_segments
             .extend(closed_segments.into_iter().map(|segment| segment.encode(Compression::Thorough).0));
+        // A new chain is not served before its genesis entry. A simulator's later writes make the whole boot backlog.
+        let last_segment = self.unwritten_segments.last().filter(|_| self.chain.is_boot_entry_unwritten());
+        self.index.source_list_segment = last_segment.cloned();
         let (file, length, frames) = self.spool_writer.append_segments(&self.unwritten_segments, None)?;
         self.index.add_frames(file, length, frames);
         for segment in self.unwritten_segments.drain(..) {

@@ -57,6 +57,7 @@ pub struct Robot {
 impl Robot {
     pub(crate) fn start(mut robot: OfflineRobot, observer: Arc<dyn Observer>) -> Self {
         robot.chain.close_segment();
+        robot.chain.update_sources(|sources, now| sources.restart_resume_timeout(now));
         let shared = Arc::new(Shared {
             chain: robot.chain.get_head().chain,
             identity: TlsIdentity::new(&robot.identity_key),

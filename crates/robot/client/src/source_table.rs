@@ -258,6 +258,13 @@ impl SourceTable {
         table
     }
 
+    /// Counts the wait for the previous run's sessions from `now`, because no client can connect while the spool is opened.
+    pub fn restart_resume_timeout(&mut self, now: u64) {
+        for source in self.sources.values_mut().filter(|source| matches!(source.state, State::Awaited { .. })) {
+            source.state = State::Awaited { deadline: now + RESUME_TIMEOUT_NS };
+        }
+    }
+
     fn insert_source(&mut self, registration: Registration, state: State, watermark: u64, join_time: u64) -> SourceId {
         self.last_id += 1;
         let source = Source { registration, state, watermark, promised_time: 0, join_time, has_backlog: false };

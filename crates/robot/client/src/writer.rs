@@ -20,6 +20,8 @@ const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const SOURCE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// More than this at once is a burst, which is expedited only if it has an urgent event.
 const MAX_EXPEDITED_BYTES: u64 = 64 << 10;
+/// A spool without an unsaved entry accepts at least this much.
+const MIN_FREE_SAVED_SPOOL_BYTES: u64 = 1 << 10;
 
 /// Idle robots send their heartbeats at this many instants per interval. A node then wakes and syncs once
 /// for many of them (`journal/idle-robots.md`).
@@ -322,11 +324,14 @@ fn write_segments(
     // The files go even after a failed write, because on a full disk nothing else makes space.
     removable_files.iter().for_each(|file| uplink.index.remove_file(*file));
     let (spool_bytes, has_backlog) = (uplink.index.get_file_bytes(), uplink.index.get_backlog_bytes() > 0);
-    let is_connected = uplink.live_node.is_some();
+    let (is_connected, is_spool_saved) = (uplink.live_node.is_some(), uplink.index.get_unsaved_entry_count() == 0);
     drop(uplink);
 
     let mut recording = shared.recording.lock();
-    recording.spool_bytes = spool_bytes;
+    // The head's journal is removed only after a later write. If that journal alone fills the spool, as one write after
+    // a stall can, there must still be space for a watermark.
+    let max_saved_bytes = recording.chain.get_event_limit_bytes().saturating_sub(MIN_FREE_SAVED_SPOOL_BYTES);
+    recording.spool_bytes = if is_spool_saved { spool_bytes.min(max_saved_bytes) } else { spool_bytes };
     if result.is_ok() {
         disk.unwritten.iter().for_each(|segment| recording.chain.mark_durable(&segment.descriptor));
     }

@@ -767,3 +767,14 @@ async fn keeps_the_location_of_an_observed_vehicle_apart_from_the_observer() {
     let has_pose = Vec::from_iter(list_events(&answer).iter().map(|event| !event["pose"].is_null()));
     assert_eq!(has_pose, [true, true, false, true, false, false, false, false]);
 }
+
+#[tokio::test]
+async fn binds_its_socket_only_after_its_boot_is_durable() {
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    // A directory that cannot be opened ends the agent before the wrong path does.
+    cluster.run("agent --robot-dir absent --socket absent/agent.sock").await.assert_error(2, "robot.toml");
+    assert_ne!(cluster.run("agent --robot-dir cart --socket absent/agent.sock").await.status, 0);
+    run_agent(&cluster, "cart", "", "").await.assert_success();
+    let answer = run_query(&cluster, &select_since(start)).await;
+    assert!(!list_field(&answer["incomplete"], "reason").contains(&"unclean_restart"), "{answer}");
+}

@@ -56,6 +56,8 @@ pub struct ClientConnection<T> {
     transport: T,
     clock: Arc<dyn Clock>,
     is_connected: bool,
+    /// A stopping agent takes no further request on this stream, and still answers the earlier ones.
+    is_draining: bool,
     splitter: LineSplitter,
     unsent: VecDeque<Request>,
     unsent_bytes: usize,
@@ -104,6 +106,7 @@ impl<T: Transport> ClientConnection<T> {
         let mut connection = Self {
             transport,
             is_connected: false,
+            is_draining: false,
             splitter: LineSplitter::default(),
             unsent: VecDeque::new(),
             unsent_bytes: 0,
@@ -221,7 +224,7 @@ impl<T: Transport> ClientConnection<T> {
 
     /// Refuses the request `id` if its loss could go unnoticed.
     fn check_lease(&mut self, id: u64) -> Result<u64, AgentError> {
-        if self.is_connected || self.has_lease || self.time_format == TimeFormat::Unregistered {
+        if (self.is_connected && !self.is_draining) || self.has_lease || self.time_format == TimeFormat::Unregistered {
             return Ok(id);
         }
         if let Some(request) = self.unsent.pop_back_if(|request| request.id == id && request.kind == RequestKind::Event)
@@ -412,7 +415,7 @@ impl<T: Transport> ClientConnection<T> {
     /// Puts the session's state before the buffer, so that the agent knows the source even if this process ends.
     fn start_stream(&mut self) {
         let buffered_count = self.unsent.len();
-        self.is_connected = true;
+        (self.is_connected, self.is_draining) = (true, false);
         match self.registration.clone() {
             Some(registration) => {
                 let kind = RequestKind::Registration { send_time: self.clock.get_monotonic_time() };
@@ -456,8 +459,11 @@ impl<T: Transport> ClientConnection<T> {
             if self.write_requests().is_ok() {
                 return;
             }
-            // The responses that precede the end of the stream are valid.
-            let _ = self.read_responses();
+            // A report of events that the agent still records would withdraw the coverage of their span.
+            self.is_draining = self.read_responses().is_ok() && !self.unanswered.is_empty();
+            if self.is_draining {
+                return;
+            }
             self.disconnect();
         }
     }

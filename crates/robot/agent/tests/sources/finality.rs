@@ -162,3 +162,69 @@ async fn power_cut_at_the_response_to_a_violation_leaves_its_span_declared() {
         assert!(is_declared(&machine, time), "{request}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn loss_after_a_reboot_reaches_no_boot_of_the_earlier_clock() {
+    let (mut machine, _) = start_with_producer().await;
+    let mut boot_counts = Vec::new();
+    for is_rebooted in [false, true, false] {
+        machine.cut_power();
+        if is_rebooted {
+            machine.reboot();
+        }
+        machine.start_agent();
+        machine.get_robot().report_dropped_events(1, SECOND / 2);
+        machine.run_for(2 * SECOND, &mut []).await;
+        boot_counts.extend(machine.list_sealed_entries().iter().rev().find_map(|entry| match entry.system_event {
+            Some(SystemEvent::Loss { boot_count, .. }) => Some(boot_count),
+            _ => None,
+        }));
+    }
+    assert_eq!(boot_counts, [0, 1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_awaits_the_last_responses_of_a_stopping_agent() {
+    let machine = Machine::start();
+    let mut client = machine.connect_client("planner", SourceRole::Producer);
+    let (stream, time) = (machine.take_stream(), machine.get_time());
+    let id = send_event(&mut client, &create_event("brake")).unwrap();
+    stream.lock().is_read_shut_down = true;
+    // The registration is unanswered, so the client has no lease.
+    assert!(matches!(send_event(&mut client, &create_event("stop")), Err(AgentError::NotRegistered)));
+    let (requests, mut responses) = (stream.lock().requests.clone(), Vec::new());
+    let mut executor = RequestExecutor::new(machine.get_robot().clone());
+    executor.execute_chunk(&requests, Arrival { earliest: time, latest: time }, &mut responses).await;
+    stream.lock().responses = responses;
+    client.poll();
+    assert!(client.has_response(id));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the span is no longer covered")]
+async fn known_issue_backlog_of_a_frozen_producer_withdraws_later_coverage() {
+    let (mut machine, mut client) = start_with_producer().await;
+    machine.stop_agent().await;
+    send_event(&mut client, &create_event("brake")).unwrap();
+    machine.start_agent();
+    machine.run_for(10 * SECOND, &mut []).await;
+    let time = machine.get_time();
+    assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Covered);
+    machine.run_for(SECOND, &mut [&mut client]).await;
+    assert!(!is_declared(&machine, time), "the span is no longer covered");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the downtime is covered")]
+async fn known_issue_missing_relay_is_covered_from_a_stop_to_a_reboot() {
+    let mut machine = Machine::start();
+    let mut relay = machine.connect_client("can", SourceRole::Relay);
+    machine.run_for(SECOND, &mut [&mut relay]).await;
+    drop(relay);
+    machine.stop_agent().await;
+    machine.run_for(60 * SECOND, &mut []).await;
+    machine.reboot();
+    machine.start_agent();
+    // The loss of the relay reaches back only to the start of the new clock.
+    assert!(!machine.get_robot().get_status().follows_shutdown, "the downtime is covered");
+}

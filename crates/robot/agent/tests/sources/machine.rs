@@ -43,6 +43,8 @@ impl Clock for RebootingClock {
 pub struct Stream {
     pub requests: Vec<u8>,
     pub responses: Vec<u8>,
+    /// The agent stops, and reads only the earlier requests.
+    pub is_read_shut_down: bool,
     is_closed_by_client: bool,
     is_closed_by_agent: bool,
 }
@@ -66,7 +68,7 @@ impl Transport for MemoryTransport {
 
     fn write_parts(&mut self, parts: [&[u8]; 2]) -> io::Result<usize> {
         let mut stream = self.stream.lock();
-        if stream.is_closed_by_agent {
+        if stream.is_closed_by_agent || stream.is_read_shut_down {
             return Err(io::ErrorKind::BrokenPipe.into());
         }
         stream.requests.extend(parts.concat());

@@ -6,6 +6,8 @@ use crate::clock_file::ClockFile;
 
 /// A boot that connects has its own anchor within this time.
 const INHERITED_ANCHOR_DELAY_NS: u64 = 2_000_000_000;
+/// A loss from a lower monotonic time is one since the clock's start. Its age was computed from an earlier reading.
+const MAX_CLOCK_START_TIME: u64 = 1_000_000_000;
 
 #[derive(Default)]
 pub(super) struct AnchorQueue {
@@ -19,21 +21,33 @@ pub(super) struct AnchorQueue {
     unstated_first_boot: Option<u32>,
     /// The number of boots that have read this monotonic clock, or 0 if it is unknown.
     clock_boot_count: u16,
+    /// An upper bound on that number, or 0 if no earlier boot is known to have read another clock.
+    max_clock_boot_count: u16,
 }
 
 impl AnchorQueue {
     /// Continues the boots in `clock` with `boot`, which starts at the monotonic time `start_time`.
     pub fn inherit_clock(clock: &ClockFile, boot: u32, start_time: u64) -> Self {
+        let count_boots_from = |first_boot| (boot.saturating_sub(first_boot) + 1).try_into().unwrap_or(0);
         Self {
             inherited: clock.anchor.map(|anchor| (anchor, start_time + INHERITED_ANCHOR_DELAY_NS)),
             unstated_first_boot: Some(clock.first_boot).filter(|&first_boot| first_boot < boot),
-            clock_boot_count: (boot.saturating_sub(clock.first_boot) + 1).try_into().unwrap_or(0),
+            clock_boot_count: count_boots_from(clock.first_boot),
+            max_clock_boot_count: clock.first_possible_boot.map_or(0, count_boots_from),
             ..Self::default()
         }
     }
 
-    pub fn get_clock_boot_count(&self) -> u16 {
-        self.clock_boot_count
+    /// Returns the number of boots that a loss from the monotonic time `start_time` can reach, or 0 for any number.
+    ///
+    /// A boot without an anchor can lie directly after the previous one. Without the count, a loss from 2 s before
+    /// that boot's start would withdraw the coverage of the previous boot's last 2 s.
+    pub fn count_reachable_boots(&self, start_time: u64) -> u16 {
+        match start_time {
+            0 => 0,
+            1..MAX_CLOCK_START_TIME => self.clock_boot_count,
+            _ => self.max_clock_boot_count,
+        }
     }
 
     pub fn discard_inherited_anchor(&mut self) {

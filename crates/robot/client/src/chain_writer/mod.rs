@@ -250,6 +250,11 @@ impl ChainWriter {
         Ok(())
     }
 
+    /// Whether this run has a `cbb.boot` entry that is not durable yet.
+    pub fn is_boot_entry_unwritten(&self) -> bool {
+        self.boot_sequence > 0 && self.durable_count <= self.boot_sequence
+    }
+
     fn has_waiting_input(&self) -> bool {
         self.input_queue.as_ref().is_some_and(|queue| !queue.is_empty())
     }
@@ -371,7 +376,12 @@ impl ChainWriter {
 
     /// Returns the bytes that the spool can still take from events that are not urgent.
     pub fn get_free_bytes(&self, spool_bytes: u64) -> u64 {
-        (self.spool_limit_bytes - self.get_reserve_bytes()).saturating_sub(spool_bytes + self.get_unwritten_bytes())
+        self.get_event_limit_bytes().saturating_sub(spool_bytes + self.get_unwritten_bytes())
+    }
+
+    /// Returns the size of the spool without its reserve.
+    pub fn get_event_limit_bytes(&self) -> u64 {
+        self.spool_limit_bytes - self.get_reserve_bytes()
     }
 
     /// Half of the reserve is for urgent events. The rest is for boot, overflow and shutdown

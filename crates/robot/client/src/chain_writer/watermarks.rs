@@ -17,8 +17,6 @@ use crate::{Event, MAX_EVENT_DELAY};
 
 /// The shortest interval between two watermarks of an active robot. Each joins a seal that is due anyway.
 const WATERMARK_INTERVAL: Duration = Duration::from_millis(500);
-/// A loss from a lower monotonic time is one since the clock's start. Its age was computed from an earlier reading.
-const MAX_CLOCK_START_TIME: u64 = 1_000_000_000;
 /// The number of lost sources that the status names.
 const MAX_LISTED_SOURCE_COUNT: usize = 8;
 
@@ -123,8 +121,7 @@ impl ChainWriter {
         let watermark = self.sources.get_signed_watermark();
         let is_retraction = span_start_time < watermark && !self.losses.is_declared(loss.start_time, watermark);
         if must_state_start || loss.start_time < self.head.monotonic_time.cast_signed() {
-            let is_since_clock_start = (1..MAX_CLOCK_START_TIME).contains(&first_monotonic_time);
-            let boot_count = if is_since_clock_start { self.anchors.get_clock_boot_count() } else { 0 };
+            let boot_count = self.anchors.count_reachable_boots(first_monotonic_time);
             // Nodes of earlier releases ignore a negative time, so it has an entry of its own.
             let negative_start = (loss.start_time < 0).then_some((loss.start_time, 0));
             for (start_time, boot_count) in

@@ -105,6 +105,8 @@ pub(crate) struct SpoolIndex {
     windows: VecDeque<TimeInterval>,
     /// The oldest segment that the cluster refuses until an earlier one has introduced its key.
     blocked_key: Option<SegmentKey>,
+    /// The segment with this boot's source list, until the live lane connects.
+    pub source_list_segment: Option<EncodedSegment>,
 }
 
 impl SpoolIndex {
@@ -147,6 +149,21 @@ impl SpoolIndex {
         let key = SegmentKey { file, offset: frame.offset };
         self.set_state(key, UploadState::Live);
         self.live_queue.push_segment(key, EncodedSegment { descriptor: frame.descriptor, bytes }, priority, now);
+    }
+
+    /// Puts the boot's source list ahead of all live segments, unless it is sent already. Without that list, a reader
+    /// takes the boot for one without watermarks, and calls each of its sealed entries covered.
+    pub fn queue_source_list(&mut self, now: Instant) {
+        let Some(encoded) = self.source_list_segment.take() else { return };
+        let is_unsent = |(key, segment): &(&SegmentKey, &IndexedSegment)| {
+            segment.get_frame().descriptor.range == encoded.descriptor.range
+                && segment.state == UploadState::Backlog
+                && Some(key.file) != self.rebatching_file
+        };
+        if let Some((&key, _)) = self.segments.iter().rfind(is_unsent) {
+            self.set_state(key, UploadState::Live);
+            self.live_queue.push_first_segment(key, encoded, now);
+        }
     }
 
     /// Makes backlog of unsent live segments that are too old or too many.

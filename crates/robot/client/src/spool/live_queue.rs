@@ -70,6 +70,13 @@ impl LiveQueue {
         self.segments.push_back(segment);
     }
 
+    /// Adds an urgent segment that is sent before all others.
+    pub(super) fn push_first_segment(&mut self, key: SegmentKey, encoded: EncodedSegment, now: Instant) {
+        let sealed_at = self.segments.front().map_or(now, |segment| segment.sealed_at);
+        self.push_segment(key, encoded, LivePriority::Urgent, sealed_at);
+        self.segments.rotate_right(1);
+    }
+
     pub(super) fn remove_segment(&mut self, key: SegmentKey) {
         let index = self.segments.iter().position(|segment| segment.key == key);
         if let Some(segment) = index.and_then(|index| self.segments.remove(index)) {

@@ -328,6 +328,7 @@ impl LiveLane {
         let (Some(primary), now) = (&mut self.links[0], deadline.now) else {
             return false;
         };
+        self.shared.uplink.lock().index.queue_source_list(now);
         let batch_at = primary.last_batch.0 + primary.get_throttle_interval().mul_f64(primary.last_batch.1);
         let batch_bytes = primary.throttle.map_or(MAX_UNANSWERED_BYTES, |throttle| throttle.batch_bytes.get() as usize);
         // A throttled batch waits for the answer to the last, so it grows with the node's queue.

@@ -265,3 +265,19 @@ async fn leaves_no_drained_backlog_declared_at_a_former_primary() {
     let declared_bytes = cluster.lock_store().declared_backlog_bytes.clone();
     assert!(declared_bytes.values().all(|bytes| *bytes == 0), "{declared_bytes:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn sends_the_source_list_of_its_boot_before_any_live_segment() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    machine.drain().await;
+    let (robot, segment_count) = (machine.start_paused(), cluster.lock_store().segments.len());
+    record_for(&robot, 70 * SECOND).await;
+    robot.record(&Event { urgent: true, ..create_event(b"") }).unwrap();
+    robot.set_upload_paused(false);
+    robot.wait_until_saved().await;
+    let store = cluster.lock_store();
+    let first_sequences = store.segments[segment_count..][0].1.sequences;
+    let source_list = store.list_chain(machine.chain).into_iter().rfind(|entry| entry.event_type == "cbb.sources");
+    assert!(first_sequences.contains(source_list.unwrap().header.sequence), "first_sequences={first_sequences:?}");
+}

@@ -491,3 +491,19 @@ async fn declares_a_segment_that_is_lost_just_before_the_end_of_a_shutdown() {
     let holdings = store.holdings.last().unwrap();
     assert_eq!(holdings.sealed_count - holdings.held.get_count() - holdings.acknowledged.get_count(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn records_again_after_one_write_has_filled_the_spool() {
+    let cluster = FakeCluster::start().await;
+    let options = RobotOptions { spool_limit_bytes: 64 << 10, ..RobotOptions::default() };
+    let robot = TestRobot::enroll_with(&cluster, 1, options).start();
+    sleep(SECOND).await;
+    // The writer does not run in between, so one journal gets every event. Urgent ones also use the reserve.
+    for seed in 0.. {
+        if robot.record(&Event { urgent: true, ..create_event(&generate_payload(seed, 4000)) }).is_err() {
+            break;
+        }
+    }
+    sleep(5 * SECOND).await;
+    robot.record(&create_event(&generate_payload(0, 4000))).unwrap();
+}
