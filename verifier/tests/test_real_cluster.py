@@ -1,19 +1,30 @@
 """Bundles that real node processes export. `cbb` must be on PATH."""
 
 import json
+import os
+import re
+import signal
 import subprocess
-from collections.abc import Iterator
+import time
+from base64 import b64encode
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime
+from itertools import pairwise
 from pathlib import Path
+from typing import Any
 
 import pytest
+from mcap.reader import make_reader
 from statements import list_checked_statements
 
 from verify_bundle import build_json_report, format_time, main, parse_trust_root, verify_bundle
 
+HUSKY_MESSAGE_COUNT = 16_806
+
 
 def run_cbb(*arguments: str | Path) -> str:
-    return subprocess.check_output(["cbb", *arguments], text=True, timeout=600)
+    return subprocess.check_output(["cbb", *arguments], input="", text=True, timeout=600)
 
 
 def parse_time(text: str) -> int:
@@ -120,3 +131,112 @@ def test_agrees_with_cbb_on_losses_and_utm_poses(demo_directory: Path, tmp_path:
     report = assert_verifiers_agree(bundle, demo_directory / "trust-root.json")
     assert {"pose", "cbb.loss:1"} <= {event["type"] for event in report["events"]}
     assert [span["reason"] for span in report["incomplete"]].count("overflow") == 1
+
+
+def wait_until(description: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline, f"timeout while waiting until {description}"
+        time.sleep(0.02)
+
+
+@contextmanager
+def start_cbb(*arguments: str | Path, **options: Any) -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(["cbb", *arguments], **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def replay_across_restarts(recording: Path, directory: Path) -> list[int]:
+    """Replay into an agent that is killed and then stopped. Return the time before each message."""
+    socket, log = directory / "agent.sock", directory / "replay.log"
+
+    def read_call_times() -> list[int]:
+        return [int(text) for text in re.findall(r"wall_time_ns=(\d+)\n", log.read_text())]
+
+    def wait_for_messages(count: int) -> None:
+        total = min(len(read_call_times()) + count, HUSKY_MESSAGE_COUNT)
+        wait_until(f"{total} messages are replayed", lambda: len(read_call_times()) >= total)
+
+    def start_agent() -> subprocess.Popen[bytes]:
+        arguments = ("agent", "--robot-dir", directory / "r", "--socket", socket)
+        agent = processes.enter_context(start_cbb(*arguments))
+        status_command = ["cbb", "agent", "status", "--socket", socket]
+        wait_until(
+            "the agent answers",
+            lambda: subprocess.run(status_command, capture_output=True).returncode == 0,
+        )
+        return agent
+
+    with ExitStack() as processes:
+        agent = start_agent()
+        replay = processes.enter_context(
+            start_cbb(
+                *("robot", "replay", recording, "--socket", socket, "--speed", "20"),
+                stderr=processes.enter_context(log.open("w")),
+                env={**os.environ, "CBB_LOG": "cbb_agent::replay=debug"},
+            )
+        )
+        wait_for_messages(4000)
+        # The messages that wait in the socket of the paused agent are lost with it.
+        agent.send_signal(signal.SIGSTOP)
+        wait_for_messages(100)
+        agent.kill()
+        agent.wait()
+        wait_for_messages(1000)
+        agent = start_agent()
+        wait_for_messages(3000)
+        agent.terminate()
+        assert agent.wait() == 0
+        wait_for_messages(1000)
+        agent = start_agent()
+        # A replay that the machine has paused for some seconds refuses messages, and exits 3.
+        assert replay.wait() in (0, 3)
+        agent.terminate()
+        assert agent.wait() == 0
+    return read_call_times()
+
+
+@pytest.mark.skipif("CBB_TEST_DATA" not in os.environ, reason="CBB_TEST_DATA is not set")
+def test_lists_or_names_each_message_of_a_replay_whose_agent_restarts(
+    demo_directory: Path, tmp_path: Path
+) -> None:
+    recording = Path(os.environ["CBB_TEST_DATA"], "husky_odom_imu_gps.mcap")
+    config, bundle = ("--config", demo_directory / "client.toml"), tmp_path / "export.cbb"
+    run_cbb("site", "create", "park", *config)
+    run_cbb("robot", "enroll", "husky", "--site", "park", "--robot-dir", tmp_path / "r", *config)
+    call_times = [*replay_across_restarts(recording, tmp_path), time.time_ns()]
+    run_cbb("agent", "--stdio", "--robot-dir", tmp_path / "r")
+    window = ("--from", format_time(call_times[0]), "--to", format_time(call_times[-1]))
+    answer = json.loads(run_cbb("query", *config, *window, "--site", "park", "--format", "json"))
+    run_cbb("export", *config, *window, "--site", "park", "--output", bundle)
+    report = assert_verifiers_agree(bundle, demo_directory / "trust-root.json")
+    assert {event["hash"] for event in report["events"]} == {e["hash"] for e in answer["events"]}
+    assert "replay" in {source["name"] for source in answer["sources"]["husky"]}
+    assert answer["findings"] == []
+
+    with recording.open("rb") as file:
+        messages = list(make_reader(file).iter_messages(log_time_order=False))
+    assert len(messages) == len(call_times) - 1 == HUSKY_MESSAGE_COUNT
+    events = {
+        (event["type"], event["source"].split("mcap_times=")[1], event["payload_base64"]): event
+        for event in answer["events"]
+    }
+    assert len(events) == len(answer["events"])
+    spans = [(parse_time(span["from"]), parse_time(span["to"])) for span in answer["incomplete"]]
+    missing_count = covered_count = 0
+    # A message is stamped between its own line of the log and the next one.
+    for (_, channel, message), (start, end) in zip(messages, pairwise(call_times), strict=True):
+        times = f"{message.log_time}/{message.publish_time}"
+        event = events.pop((channel.topic, times, b64encode(message.data).decode()), None)
+        is_named = any(span_start <= end and start <= span_end for span_start, span_end in spans)
+        if event is None:
+            assert is_named, f"a covered instant lacks the message with mcap_times={times}"
+        else:
+            assert parse_time(event["earliest"]) <= end and start <= parse_time(event["latest"])
+        missing_count += event is None
+        covered_count += not is_named
+    assert not events
+    assert missing_count > 0 and covered_count > 0

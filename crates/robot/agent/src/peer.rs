@@ -5,6 +5,7 @@ use std::fs;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
+use cbb_format::OriginalTimes;
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::{Name, NameHash};
 use parking_lot::Mutex;
@@ -71,6 +72,12 @@ impl Peer {
         let (name, suffix) = match is_retained {
             false => (source.unwrap_or(process_name), format!(" pid={process_id} uid={user_id}")),
             true => (source.or(program.as_deref()).unwrap_or(process_name), format!(" uid={user_id}")),
+        };
+        // The times of a replayed message end its source.
+        let (name, suffix) = match OriginalTimes::split_source(name) {
+            ("", Some(times)) => (process_name.as_str(), format!("{suffix} {times}")),
+            (producer, Some(times)) => (producer.trim_end(), format!("{suffix} {times}")),
+            (_, None) => (name, suffix),
         };
         format!("{}{suffix}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - suffix.len())])
     }

@@ -264,6 +264,12 @@ impl Recorder {
         self.execute_command(Command::CloseSource {}, timeout).map(drop)
     }
 
+    /// Whether no event waits for an agent.
+    #[cfg(feature = "mcap")]
+    pub(crate) fn is_idle(&self) -> bool {
+        !matches!(self.get_backend(), Ok(Backend::Agent(client)) if !client.is_idle())
+    }
+
     /// Executes `command`, waiting at most `timeout`, and returns the resulting status.
     pub fn execute_command(&self, command: Command, timeout: Duration) -> Result<RobotStatus, AgentError> {
         match self.get_backend()? {

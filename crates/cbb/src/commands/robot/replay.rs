@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_agent::replay::{RecordingFile, Replay, ReplayError, ReplayOptions, list_recording_files};
+use cbb_agent::replay::{RecordingFile, Replay, ReplayError, ReplayOptions, ReplayTarget, list_recording_files};
 
 use crate::commands::agent::{UploadArguments, listen_for_termination, parse_seconds};
 use crate::destination::{set_progress_template, start_spinner};
@@ -13,15 +13,19 @@ use crate::exit::{BadInput, CommandResult, ExitStatus};
 /// Record the messages of MCAP recordings as live events, one type per topic, with their schemas
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  cbb robot replay drive.mcap --robot-dir /tmp/cart-1 --speed 0\n  cbb robot replay rosbag2_2027_01_08 --robot-dir /tmp/cart-1 --pose-topic /amcl_pose"
+    group = clap::ArgGroup::new("target").required(true),
+    after_help = "Examples:\n  cbb robot replay drive.mcap --robot-dir /tmp/cart-1 --speed 0\n  cbb robot replay rosbag2_2027_01_08 --robot-dir /tmp/cart-1 --pose-topic /amcl_pose\n  cbb robot replay drive.mcap --socket /run/cbb/agent.sock"
 )]
 pub struct Arguments {
     /// MCAP files, also as .mcap.zstd, or rosbag2 directories, in the order of replay
     #[arg(value_name = "FILE.mcap", required = true)]
     recordings: Vec<PathBuf>,
     /// The directory that `cbb robot enroll` created
-    #[arg(long = "robot-dir", value_name = "DIR")]
-    robot_directory: PathBuf,
+    #[arg(long = "robot-dir", value_name = "DIR", group = "target")]
+    robot_directory: Option<PathBuf>,
+    /// Record through the running agent of this socket instead
+    #[arg(long, value_name = "PATH", group = "target", conflicts_with_all = ["offline", "upload_limit", "spool_limit"])]
+    socket: Option<PathBuf>,
     /// A multiple of the recorded rate; 0 is as fast as possible
     #[arg(long, value_name = "F", default_value = "1", value_parser = parse_speed)]
     speed: f64,
@@ -66,14 +70,20 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     }
     progress.reset();
     let stop = listen_for_termination()?;
-    let robot = arguments.upload.open_robot(&arguments.robot_directory)?.start(Arc::new(()));
+    let robot = arguments.robot_directory.map(|directory| arguments.upload.open_robot(&directory)).transpose()?;
+    let robot = robot.map(|robot| robot.start(Arc::new(())));
+    let drain_timeout = arguments.upload.drain_timeout;
+    let target = match &robot {
+        Some(robot) => ReplayTarget::register(robot),
+        None => ReplayTarget::connect(&arguments.socket.expect("clap requires a target"), drain_timeout)?,
+    };
     set_progress_template(&progress, "{wide_bar} {bytes}/{total_bytes} replayed");
     let Arguments { speed, max_pause, pose_topic, .. } = arguments;
-    let mut replay = Replay::new(&robot, ReplayOptions { speed, max_pause, pose_topic: pose_topic.clone() });
+    let mut replay = Replay::new(&target, ReplayOptions { speed, max_pause, pose_topic: pose_topic.clone() });
     let replay_files = async {
         for (file, verification) in files.iter().zip(verifications) {
             let reader = file.open(|file| progress.wrap_read(file));
-            let reader = reader.inspect_err(|_| robot.report_dropped_events(0, Duration::from_nanos(1)));
+            let reader = reader.inspect_err(|_| target.report_loss(Duration::ZERO));
             let result = async { replay.replay_file(reader?, verification).await }.await;
             result.map_err(|error| classify_error(&file.path, error))?;
         }
@@ -84,7 +94,15 @@ pub async fn run(arguments: Arguments) -> CommandResult {
         () = stop => Ok(false),
     };
     progress.finish_and_clear();
-    let (status, totals) = (arguments.upload.shut_down(&robot).await?, replay.totals);
+    let totals = replay.totals;
+    let status = match (target.close()?, &robot) {
+        (_, Some(robot)) => arguments.upload.shut_down(robot).await?,
+        (true, None) => ExitStatus::Success,
+        (false, None) => {
+            eprintln!("error: the agent has not confirmed the last messages after drain_timeout={drain_timeout:?}");
+            ExitStatus::Incomplete
+        }
+    };
     println!("recorded {} messages, refused {}", totals.recorded_count, totals.refused_count);
     match (result?, pose_topic) {
         (true, Some(topic)) if totals.pose_count == 0 => {

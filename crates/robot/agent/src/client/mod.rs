@@ -152,6 +152,11 @@ impl AgentClient {
         self.state.lock().connection.is_retained_event_lost(key)
     }
 
+    #[cfg(feature = "mcap")]
+    pub(crate) fn is_idle(&self) -> bool {
+        self.state.lock().connection.is_idle()
+    }
+
     pub(crate) fn is_reopened(&self) -> bool {
         self.state.lock().connection.is_reopened()
     }

@@ -5,22 +5,25 @@ mod files;
 mod reader;
 mod records;
 mod ros;
+mod target;
 
 use std::collections::HashMap;
 use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_client::{ClientError, Event, Omissions, RecordError, Robot};
+use cbb_client::{ClientError, Event, Omissions};
 use cbb_format::ChannelSchema;
+use cbb_platform::{Clock, SystemClock};
 use tokio::time::Instant;
 
 pub use directory::list_recording_files;
 pub use files::RecordingFile;
 pub use reader::{Channel, Message, MessageReader, Verification};
 pub use records::McapDamage;
+pub use target::ReplayTarget;
 
-const SPOOL_POLL_INTERVAL: Duration = Duration::from_millis(10);
+use crate::AgentError;
 
 /// A failure that ends a replay. The messages before it are recorded.
 #[derive(Debug, thiserror::Error)]
@@ -65,7 +68,7 @@ pub struct ReplayTotals {
 
 /// Records files one after the other, as fast as the options, the spool and the uplink allow.
 pub struct Replay<'a> {
-    robot: &'a Robot,
+    target: &'a ReplayTarget,
     options: ReplayOptions,
     /// Current also after an error or a cancellation.
     pub totals: ReplayTotals,
@@ -75,9 +78,9 @@ pub struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    /// Creates a replay into the chain of `robot`.
-    pub fn new(robot: &'a Robot, options: ReplayOptions) -> Self {
-        Self { robot, options, totals: ReplayTotals::default(), channels_in_force: HashMap::new(), schedule: None }
+    /// Creates a replay into `target`.
+    pub fn new(target: &'a ReplayTarget, options: ReplayOptions) -> Self {
+        Self { target, options, totals: ReplayTotals::default(), channels_in_force: HashMap::new(), schedule: None }
     }
 
     /// Records the messages of `reader` that `verification` of the same file found intact.
@@ -88,26 +91,27 @@ impl<'a> Replay<'a> {
         verification: Verification,
     ) -> Result<(), ReplayError> {
         /// Declares a loss from `start_time` on, or else from now on, unless it is forgotten.
-        struct LossGuard<'a>(&'a Robot, Option<Instant>);
+        struct LossGuard<'a>(&'a ReplayTarget, Option<Instant>);
         impl Drop for LossGuard<'_> {
             fn drop(&mut self) {
-                self.0.report_dropped_events(0, self.1.map_or(Duration::from_nanos(1), |time| time.elapsed()));
+                self.0.report_loss(self.1.map_or(Duration::ZERO, |time| time.elapsed()));
             }
         }
         // Messages can be missing between the intact ones of a file whose damage has no known offset.
         let is_unlocated = matches!(verification.damage, Some(McapDamage::Unlocated(_)));
-        let guard = LossGuard(self.robot, is_unlocated.then(Instant::now));
+        let guard = LossGuard(self.target, is_unlocated.then(Instant::now));
         for _ in 0..verification.intact_count {
             let message = reader.read_message()?.ok_or(McapDamage::Truncated)?;
             self.wait_until_due(message.times.log_time).await;
-            wait_for_capacity(self.robot, message.payload.len()).await?;
+            self.target.wait_for_capacity(message.payload.len(), self.options.speed == 0.0).await?;
+            let index = self.totals.recorded_count + self.totals.refused_count;
+            tracing::debug!(index, wall_time_ns = SystemClock.get_wall_time(), "recording a message");
             let mut omissions = Omissions::default();
             let result = self.record_message(&message, &mut omissions);
             omissions.check("message", result);
             if omissions.is_empty() {
                 self.totals.recorded_count += 1;
             } else {
-                let index = self.totals.recorded_count + self.totals.refused_count;
                 tracing::error!(index, topic = ?message.channel.topic, %omissions, "cannot record a whole message");
                 self.totals.refused_count += 1;
             }
@@ -142,12 +146,13 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn record_message(&mut self, message: &Message, omissions: &mut Omissions) -> Result<(), RecordError> {
+    fn record_message(&mut self, message: &Message, omissions: &mut Omissions) -> Result<(), AgentError> {
         let Message { channel, payload, times } = message;
         let is_in_force = |current: &Arc<Channel>| Arc::ptr_eq(current, channel) || current == channel;
         if !self.channels_in_force.get(&channel.topic).is_some_and(is_in_force) {
             let (event_type, payload) = (&ChannelSchema::get_entry_type(&channel.topic), &channel.schema.encode());
-            self.robot.record(&Event { event_type, payload, retained: true, ..Event::default() })?;
+            let event = Event { event_type, payload, retained: true, ..Event::default() };
+            self.target.record_event(&event, &mut Omissions::default())?;
             self.channels_in_force.insert(channel.topic.clone(), channel.clone());
         }
         let has_pose = self.options.pose_topic.as_ref().is_some_and(|topic| *topic == channel.topic);
@@ -156,22 +161,8 @@ impl<'a> Replay<'a> {
         let source = format!("{}{times}", publisher.as_deref().unwrap_or_default());
         let (event_type, retained) = (&channel.topic, channel.is_latched);
         let event = Event { event_type, payload, pose, source: Some(&source), retained, ..Event::default() };
-        self.robot.record_with_omissions(&event, omissions)?;
+        self.target.record_event(&event, omissions)?;
         self.totals.pose_count += u64::from(pose.is_some());
         Ok(())
     }
-}
-
-async fn wait_for_capacity(robot: &Robot, payload_bytes: usize) -> Result<(), ClientError> {
-    if robot.is_write_buffer_congested() {
-        robot.flush().await?;
-    }
-    while robot.get_free_spool_bytes() < payload_bytes as u64 + (64 << 10) {
-        let status = robot.get_status();
-        if !status.is_connected || status.unsaved_entry_count == 0 {
-            break;
-        }
-        tokio::time::sleep(SPOOL_POLL_INTERVAL).await;
-    }
-    Ok(())
 }
