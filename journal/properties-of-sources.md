@@ -17,7 +17,7 @@ with what producers had recorded, under combined faults.
 
 ## Finds
 
-The first 100 seeds had 40 failures. No seed has ever had an interval without its stamp.
+The first 100 seeds had 40 failures. No seed had an interval without its stamp. After the fixes, seeds 0 to 2,399 pass both tests, with the excuses below.
 
 | Find | Kind | Fix |
 |---|---|---|
