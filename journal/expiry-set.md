@@ -21,7 +21,7 @@ removes the payloads on each read.
 | Bounds of a chain with branches | One per commit, dropped once a later one covers its sequences | One per chain. The expiry of other sequences would then pass the receipt of a held fork, and delete it |
 | An extent's tag | The checksum of the set's ranges in the extent, encoded as the rules were | A new encoding. Every redacted extent of an existing archive would be rewritten once |
 
-The encoded size is 154 bytes for a chain with three ages, 220 with 10 holds and 725 with 100.
+The encoded size is 155 bytes for a chain with three ages, 221 with 10 holds and 726 with 100.
 
 ## Wrong guesses
 

@@ -69,9 +69,12 @@ It has a confirmed registry, and the payloads of `plan` events from 10.718 to 12
 That function compares the registry version, the findings, the log's settings and the shards. A retention command changes none of them. So the answer
 uses the old expiry set and is called confirmed. Any follower that lags behind a pass can do this; it needs no disaster.
 
-**Fix.** Add `&& left.expiry_set.is_same_version(&right.expiry_set)` to `has_same_registry`. `parts.rs` also takes the set from the local state; we did not check whether that state is confirmed.
+**Built.** `has_same_registry` compares the expiry set and the revocation heads (`change_of_the_expiry_set_outdates_an_answer`). Queries, exports, searches, counts, explanations,
+the timeline and the queries of holds all get their state from `create_session`, and so through that comparison. Only a part has no session. A plan streams no record that has expired,
+so a lagging node could serve a payload only for a ticket from before the expiry. `serve_part` now confirms the version first, which costs one call to the leader for each part.
+A node that cannot confirm it refuses, unless it issued the ticket or is cut off (`node_that_lacks_an_expiry_serves_no_part_of_an_earlier_plan`).
 
-**Test.** Clone a `ControlState`, apply one `ExtendExpirySet` to the clone, and expect `has_same_registry` to be false.
+We first put the version of the last expiry into the ticket. That guards nothing, since a plan from after an expiry has no part with its records.
 
 ## 7111: a payload of a fork is served from a replica with a later receipt
 
@@ -83,11 +86,18 @@ The other copy should be `Withheld`, since its clocks are within the bound. But 
 forked stream, on the assumption that "the store has dropped each duplicate". That holds within one replica only. `compare_run` could also have made the release; the log does not show which.
 The payload is served until a pass has a cutoff after 32.575.
 
-**Fix.** Release a block only if it is shown to differ from the expired entries. For example, keep the last hash of each expired run of a branch in `ExpiredRanges`, and release no record
-that is an ancestor of that hash. That changes the control state's format. A smaller fix has the pass use the latest receipt of all replicas for a forked chain.
+**Built.** For a chain with branches, a pass also commits its **due runs**: the hash-linked ranges that had expired by its own receipts, each with its last hash. If a release would serve a record
+at those sequences, the read asks the record's holders which of its entries lead to that hash, and removes their payloads. The releases stay as they were.
 
-**Test.** Two stores with the same forked stream. One record has the receipt 10 s in the first and 12 s in the second. Decide with the cutoff 11 s on the first store, and then on the second.
-Expect `filter_records` to redact the record on both.
+| Option, on paper | Why not |
+|---|---|
+| Release only what differs from the expired hashes | A release names sequences and a receipt. The first replica's correct release of the other branch covers the second replica's copy |
+| Use the latest receipt of all replicas | A replica that is down delays the expiry or is missed, and a late resend postpones it |
+| Release single records by hash | Replicas cut the same entries into different records |
+
+**Limits.** A chain keeps 64 runs, and has none from before its second branch. The later copy stays on its disk, unserved, until its own receipt expires.
+
+**Tests.** `release_of_a_fork_serves_no_copy_that_another_replica_has_received_later` and `release_of_a_fork_serves_no_later_copy_of_an_expired_entry`.
 
 ## 999: a revoked key's events are not marked
 
@@ -97,10 +107,7 @@ Two bundles with the unconfirmed registry version 29 have its entries 169 to 175
 **Inferred.** A node that lacked the revocation saved the segment, without a confirmed clock. `is_received_after` (query, `revocation.rs`) returns false for a record with neither time, so
 `Revocations::find_defect` reports nothing. The holder of a revoked key can leave out the estimate at will.
 
-**Fix.** Return true for such a record (`is_none_or`). That alone also marks honest undated records from before a revocation. To avoid that, have the revocation store the last saved sequence of
-each chain, and exempt the records up to it, or those that a record with an earlier receipt follows by hash.
-
-**Test.** `known_issue_record_without_a_receipt_or_an_estimate_precedes_every_revocation` is the smallest. Add its control: an undated record that a record from before the revocation follows stays unmarked.
+**Built.** An entry of a revoked key is marked unless a hash shows that it came first. [revocation-marks.md](revocation-marks.md) has the design, and the false marks that it also removes.
 
 ## 523: no leaf ends at a fork inside a segment
 

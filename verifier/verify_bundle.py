@@ -820,6 +820,7 @@ class RobotRecord(JsonObject):
     hole_causes: list[Defect] = []
     unlinked_sequences: list[tuple[Bytes32, U64, U64]] = []
     returned_ranges: list[tuple[Bytes32, U64, U64]] = []
+    preceding_ranges: list[tuple[Bytes32, U64, U64, Bytes32]] = []
 
 
 class PresenceRecord(JsonObject):
@@ -969,6 +970,7 @@ def load_robot(state: RobotState, header: Header) -> Robot:
         seals, references, holes = record.seals, record.references, record.holes
     version_4_ranges = state.record.unlinked_sequences + state.record.returned_ranges
     is_valid = is_valid and (header.version >= 4 or not version_4_ranges)
+    is_valid = is_valid and (header.version >= 4 or not state.record.preceding_ranges)
     require(is_valid, f"robot {state.record.name!r} has the fields of another version")
 
     def verify_standalone_seal(text: str) -> Seal:
@@ -1683,6 +1685,18 @@ def is_revoked_hole(robot: Robot, chain: bytes, first: int, last: int) -> bool:
         for branch in robot.branches
         if branch.chain == chain and branch.entry_class == AFTER_REVOCATION
     )
+
+
+def precedes_revocation(robot: Robot, entry: Entry) -> bool:
+    """Return whether `entry` is in one of the robot's `preceding_ranges`."""
+    for chain, first, last, last_hash in robot.record.preceding_ranges:
+        if chain == entry.chain and first <= entry.sequence <= last:
+            ancestor = robot.entries.get((chain, last, last_hash))
+            while ancestor is not None and ancestor.sequence > entry.sequence:
+                ancestor = ancestor.predecessor
+            if ancestor is not None and ancestor.hash == entry.hash:
+                return True
+    return False
 
 
 def list_revocation_defects(robot: Robot, chain: bytes) -> list[Defect]:
@@ -3490,6 +3504,7 @@ class Report:
         index = bisect.bisect_left(self.robots, robot_name, key=lambda robot: robot.record.name)
         defects = list_revocation_defects(self.robots[index], entry.chain)
         is_revoked = any(d.first_sequence <= entry.sequence <= d.last_sequence for d in defects)
+        is_revoked = is_revoked and not precedes_revocation(self.robots[index], entry)
         return AFTER_REVOCATION if is_revoked and entry.entry_class == SEALED else entry.entry_class
 
     def get_events(self) -> list[tuple[str, Entry]]:

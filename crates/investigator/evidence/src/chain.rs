@@ -122,6 +122,23 @@ impl Branch {
     }
 }
 
+/// Returns the branch that has the ancestor of the entry at `position` with `sequence`, if loaded entries link the two.
+pub(crate) fn find_ancestor_branch(branches: &[Branch], mut position: Position, sequence: u64) -> Option<&Branch> {
+    loop {
+        let branch = &branches[position.branch];
+        let distance = branch.entries[position.index].sequence.checked_sub(sequence)?;
+        let start = position.index.saturating_sub(distance as usize);
+        // Consecutive sequences of one branch are linked.
+        if branch.entries[position.index].sequence - branch.entries[start].sequence != (position.index - start) as u64 {
+            return None;
+        }
+        if branch.entries[start].sequence == sequence {
+            return Some(branch);
+        }
+        position = branch.parent.filter(|_| branch.entries[start].is_linked)?;
+    }
+}
+
 /// Returns the entry of `chain` that has `sequence` and `hash`.
 #[inline]
 pub(crate) fn find_entry(

@@ -204,14 +204,17 @@ impl<'a> Event<'a> {
         (branches.len() > 1).then_some([index, branches.len()])
     }
 
-    /// Whether the entry was sealed with a revoked key.
+    /// Whether the entry was sealed with a revoked key, and is not shown to precede the revocation.
     pub fn is_after_revocation(&self) -> bool {
         let is_affected = |defect: &crate::DefectRecord| {
             (defect.reason, defect.chain) == (crate::Reason::NotSealed, self.branch.chain)
                 && (defect.first_sequence..=defect.last_sequence).contains(&self.sequence())
         };
         match self.branch.class {
-            StreamClass::Sealed => self.robot.record.defects.iter().any(is_affected),
+            StreamClass::Sealed => {
+                self.robot.record.defects.iter().any(is_affected)
+                    && !self.robot.precedes_revocation(self.branch, self.sequence())
+            }
             class => class == StreamClass::AfterRevocation,
         }
     }

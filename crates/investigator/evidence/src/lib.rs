@@ -68,7 +68,7 @@ pub use location::LastPose;
 pub use path::EntryReference;
 pub use payload::PayloadReader;
 pub use rare_types::list_rare_citations;
-pub use records::{ChainRecord, DefectRecord, FindingRecord, Placement, RobotRecord, SiteRecord};
+pub use records::{ChainRecord, DefectRecord, FindingRecord, Placement, PrecedingRange, RobotRecord, SiteRecord};
 pub use robot::{DecodedRobot, SegmentBatch, decode_robot};
 pub use schema_index::SchemaIndex;
 pub use scope::{Assembler, SiteScope};

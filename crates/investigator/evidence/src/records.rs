@@ -106,7 +106,14 @@ pub struct RobotRecord {
     /// The ranges of each chain that a `RecorderLoss` defect names, and that the replicas hold again in any class. From version 4.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub returned_ranges: Vec<(ChainId, u64, u64)>,
+    /// The entries that precede their key's revocation, although a `NotSealed` defect of another branch has their sequences.
+    /// From version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub preceding_ranges: Vec<PrecedingRange>,
 }
+
+/// Hash-linked entries: their chain, their first and last sequence, and the last one's hash.
+pub type PrecedingRange = (ChainId, u64, u64, cbb_format::Hash);
 
 impl RobotRecord {
     /// Returns the defects, without the parts of each `RecorderLoss` that are in `returned_ranges`.

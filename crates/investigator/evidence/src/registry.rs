@@ -88,6 +88,7 @@ impl RobotRecord {
             hole_causes: Vec::new(),
             unlinked_sequences: Vec::new(),
             returned_ranges: Vec::new(),
+            preceding_ranges: Vec::new(),
             fixed_locations: state.get_fixed_locations(robot.id).to_vec(),
             defects: state
                 .findings

@@ -162,6 +162,23 @@ impl DecodedRobot {
         self.restore_cited_streams(header)
     }
 
+    /// Adds `ranges` to [`RobotRecord::preceding_ranges`].
+    pub fn add_preceding_ranges(&mut self, ranges: Vec<crate::PrecedingRange>) {
+        self.record.preceding_ranges.extend(ranges);
+        self.record.preceding_ranges.sort_unstable();
+        self.record.preceding_ranges.dedup();
+    }
+
+    /// Returns whether the entry of `branch` at `sequence` is in one of [`RobotRecord::preceding_ranges`].
+    pub(crate) fn precedes_revocation(&self, branch: &Branch, sequence: u64) -> bool {
+        self.record.preceding_ranges.iter().any(|&(chain, first, last, hash)| {
+            (chain == branch.chain && (first..=last).contains(&sequence))
+                && crate::chain::find_entry(&self.branches, &self.segments, chain, last, hash)
+                    .and_then(|head| crate::chain::find_ancestor_branch(&self.branches, head, sequence))
+                    .is_some_and(|holder| std::ptr::eq(holder, branch))
+        })
+    }
+
     /// Adds `defects`, and returns whether any is new. The next [`Self::add_batches`] evaluates them.
     pub fn add_defects(&mut self, mut defects: Vec<crate::DefectRecord>) -> bool {
         defects.retain(|defect| !self.record.defects.contains(defect));

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use cbb_expiry::{ChainExpiry, ClockBound, ExpiredRanges, ExpiryChange, ExpirySet, Release, TypeSelection};
 use cbb_format::{
-    ChainId, DecodedSegment, Hash, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
-    Timestamp,
+    ChainId, ChainRange, DecodedSegment, Hash, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass,
+    StreamKey, Summary, Timestamp,
 };
 use cbb_platform::WorkClass;
 use cbb_storage::{StoreError, StreamStatus};
@@ -50,12 +50,15 @@ struct DueTable<'a> {
     levels: Vec<DueEntries>,
     /// The ranges that can have an event of an expired type.
     matching: SequenceSet,
+    /// For a chain with branches: each record or extent, with its receipt.
+    records: Option<Vec<(ChainRange, Timestamp)>>,
 }
 
 impl DueTable<'_> {
     /// Adds the record or extent of `summary`, which ages from `receipt`.
     fn add_summary(&mut self, summary: &Summary, receipt: Timestamp) {
         let (sequences, clocks) = (summary.range.sequences, ClockBound::from_summary(summary));
+        self.records.iter_mut().for_each(|records| records.push((summary.range, receipt)));
         for DueEntries { ranges, added } in self.levels.iter_mut().filter(|it| receipt < it.ranges.received_before) {
             ranges.sequences.insert(sequences);
             ranges.clocks = ranges.clocks.merge(clocks);
@@ -145,7 +148,8 @@ impl Context {
             added: SequenceSet::default(),
         };
         let levels = levels.iter().map(create_level).collect();
-        let mut table = DueTable { expiry: &committed, levels, matching: SequenceSet::default() };
+        let records = has_branches.then(Vec::new);
+        let mut table = DueTable { expiry: &committed, levels, matching: SequenceSet::default(), records };
         for status in streams {
             self.collect_due_entries(&status.key, plan.get_latest_cutoff(), &mut table).await?;
         }
@@ -169,6 +173,9 @@ impl Context {
             }
         }
         let decided = decision.set.get_chain(&chain).clone();
+        if let Some(records) = table.records {
+            decision.add_change(ExpiryChange::AddDueRuns { chain, runs: decided.list_due_runs(records) });
+        }
         for status in streams.iter().filter(|_| has_branches && decided != committed) {
             let mut blocks = self.list_withheld_blocks(&status.key, decided.clone()).await?;
             blocks.retain(|block| !committed.may_withhold(block));
@@ -256,7 +263,7 @@ impl Context {
         let (class, sequences) = (status.key.class, SequenceSet::default());
         let mut release = Release { class, sequences, received_until: Timestamp::MIN };
         for block in blocks {
-            // Within one stream, the store has dropped each duplicate.
+            // Within one stream, the store has dropped each duplicate. The due runs identify the later copies of other replicas.
             let (mut is_other_branch, mut released) = (status.is_forked, block.range.sequences);
             for other in streams.iter().filter(|other| other.key != status.key) {
                 let held = SequenceSet::from_iter(other.ranges.iter().map(|range| range.sequences));

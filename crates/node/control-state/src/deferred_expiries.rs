@@ -24,11 +24,6 @@ pub struct DeferredExpiries(
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct ChainChanges(#[serde(deserialize_with = "crate::index::deserialize_map")] OrdMap<ChainId, Vec<ExpiryChange>>);
 
-fn get_chain(change: &ExpiryChange) -> ChainId {
-    let (ExpiryChange::Expire { chain, .. } | ExpiryChange::Release { chain, .. }) = change;
-    *chain
-}
-
 impl DeferredExpiries {
     /// Whether no change waits.
     pub fn is_empty(&self) -> bool {
@@ -46,7 +41,7 @@ impl DeferredExpiries {
     }
 
     fn contains(&self, known_holds: &HoldTimes, change: &ExpiryChange) -> bool {
-        let changes = self.0.get(known_holds).and_then(|chains| chains.0.get(&get_chain(change)));
+        let changes = self.0.get(known_holds).and_then(|chains| chains.0.get(&change.get_chain()));
         changes.is_some_and(|changes| changes.contains(change))
     }
 
@@ -54,7 +49,7 @@ impl DeferredExpiries {
         for change in changes {
             if !self.contains(&known_holds, &change) {
                 let chains = self.0.entry(known_holds.clone()).or_default();
-                chains.0.entry(get_chain(&change)).or_default().push(change);
+                chains.0.entry(change.get_chain()).or_default().push(change);
             }
         }
     }
@@ -62,10 +57,10 @@ impl DeferredExpiries {
     pub(crate) fn remove(&mut self, known_holds: &HoldTimes, changes: &[ExpiryChange]) {
         let Some(ChainChanges(chains)) = self.0.get_mut(known_holds) else { return };
         for change in changes {
-            let mut remainder = chains.remove(&get_chain(change)).unwrap_or_default();
+            let mut remainder = chains.remove(&change.get_chain()).unwrap_or_default();
             remainder.retain(|other| other != change);
             if !remainder.is_empty() {
-                chains.insert(get_chain(change), remainder);
+                chains.insert(change.get_chain(), remainder);
             }
         }
         if chains.is_empty() {

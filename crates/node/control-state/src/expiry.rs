@@ -15,6 +15,7 @@ fn estimate_length(change: &ExpiryChange) -> usize {
             (&ranges.sequences, ranges.types.named_types.keys().map(|name| name.len() + 3).sum())
         }
         ExpiryChange::Release { release, .. } => (&release.sequences, 0),
+        ExpiryChange::AddDueRuns { runs, .. } => return 100 + 100 * runs.len(),
     };
     100 + name_bytes + 20 * sequences.get_ranges().len()
 }

@@ -2,7 +2,7 @@
 
 use cbb_format::{ClockReading, Entry, Header, SequenceRange, SequenceSet, StreamClass, Summary, Timestamp};
 
-use crate::{ExpiredRanges, Release, TypeSelection};
+use crate::{DueRun, ExpiredRanges, Release, TypeSelection};
 
 /// What the expiry set says of one payload. Over several ranges, the greatest holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +21,8 @@ pub enum Verdict {
 pub struct ChainExpiry {
     pub(crate) ranges: Vec<ExpiredRanges>,
     pub(crate) releases: Vec<Release>,
+    /// In ascending order. Only a chain with branches has any.
+    pub(crate) runs: Vec<DueRun>,
 }
 
 impl ChainExpiry {

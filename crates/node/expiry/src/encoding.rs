@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cbb_format::{ChainId, SequenceRange, SequenceSet, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainExpiry, ClockBound, ExpiredRanges, ExpirySet, Release, TypeSelection};
+use crate::{ChainExpiry, ClockBound, DueRun, ExpiredRanges, ExpirySet, Release, TypeSelection};
 
 #[derive(Serialize, Deserialize)]
 struct EncodedRanges {
@@ -17,10 +17,12 @@ struct EncodedRanges {
     clocks: ClockBound,
 }
 
+type EncodedChain = (ChainId, Vec<EncodedRanges>, Vec<Release>, Vec<DueRun>);
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EncodedSet {
     selections: Vec<Arc<TypeSelection>>,
-    chains: Vec<(ChainId, Vec<EncodedRanges>, Vec<Release>)>,
+    chains: Vec<EncodedChain>,
 }
 
 fn encode_sequences(sequences: &SequenceSet) -> Vec<(u64, u64)> {
@@ -53,7 +55,12 @@ impl From<ExpirySet> for EncodedSet {
             clocks: ranges.clocks,
         };
         let encode_chain = |(chain, expiry): (&ChainId, &Arc<ChainExpiry>)| {
-            (*chain, expiry.ranges.iter().map(&mut encode_ranges).collect(), expiry.releases.clone())
+            (
+                *chain,
+                expiry.ranges.iter().map(&mut encode_ranges).collect(),
+                expiry.releases.clone(),
+                expiry.runs.clone(),
+            )
         };
         let chains = set.chains.iter().map(encode_chain).collect();
         Self { selections, chains }
@@ -68,9 +75,9 @@ impl TryFrom<EncodedSet> for ExpirySet {
             let types = Arc::clone(selections.get(selection_index)?);
             Some(ExpiredRanges { types, sequences: decode_sequences(&distances)?, received_before, clocks })
         };
-        let decode_chain = |(chain, ranges, releases): (ChainId, Vec<EncodedRanges>, _)| {
+        let decode_chain = |(chain, ranges, releases, runs): EncodedChain| {
             let ranges = ranges.into_iter().map(decode_ranges).collect::<Option<_>>()?;
-            Some((chain, Arc::new(ChainExpiry { ranges, releases })))
+            Some((chain, Arc::new(ChainExpiry { ranges, releases, runs })))
         };
         let chains = chains.into_iter().map(decode_chain).collect::<Option<_>>();
         let chains = chains.ok_or("the expiry set has a selection_index or a sequence that is out of range")?;

@@ -5,6 +5,7 @@
 //! frees the space. `docs/storage.md` has the rules.
 
 mod chain;
+mod copies;
 mod encoding;
 mod filter;
 mod payloads;
@@ -13,6 +14,7 @@ mod set;
 mod types;
 
 pub use chain::{ChainExpiry, Verdict};
+pub use copies::DueRun;
 pub use payloads::{redact_payload, rewrite_payloads};
 pub use ranges::{ClockBound, ExpiredRanges, Release};
 pub use set::{ExpiryChange, ExpirySet};

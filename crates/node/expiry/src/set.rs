@@ -6,7 +6,7 @@ use cbb_format::ChainId;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::EncodedSet;
-use crate::{ChainExpiry, ExpiredRanges, Release, TypeSelection};
+use crate::{ChainExpiry, DueRun, ExpiredRanges, Release, TypeSelection};
 
 /// An addition to the expiry set. Applying a change twice has the effect of applying it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,16 @@ pub enum ExpiryChange {
     Expire { chain: ChainId, ranges: ExpiredRanges, has_branches: bool },
     /// Serves withheld records.
     Release { chain: ChainId, release: Release },
+    /// Identifies expired entries by hash, so that no release serves a copy of them. It expires no further sequence.
+    AddDueRuns { chain: ChainId, runs: Vec<DueRun> },
+}
+
+impl ExpiryChange {
+    /// Returns the chain that the change concerns.
+    pub fn get_chain(&self) -> ChainId {
+        let (Self::Expire { chain, .. } | Self::Release { chain, .. } | Self::AddDueRuns { chain, .. }) = self;
+        *chain
+    }
 }
 
 /// What has expired, by chain. A clone takes constant time.
@@ -51,7 +61,7 @@ impl ExpirySet {
 
     /// Applies `change`, and returns whether that has changed the set.
     pub fn apply_change(&mut self, change: ExpiryChange) -> bool {
-        let (ExpiryChange::Expire { chain, .. } | ExpiryChange::Release { chain, .. }) = change;
+        let chain = change.get_chain();
         let mut expiry = ChainExpiry::clone(self.get_chain(&chain));
         match change {
             ExpiryChange::Expire { mut ranges, has_branches, .. } => {
@@ -62,6 +72,7 @@ impl ExpirySet {
                 expiry.add_ranges(ranges, has_branches);
             }
             ExpiryChange::Release { release, .. } => expiry.add_release(release),
+            ExpiryChange::AddDueRuns { runs, .. } => runs.into_iter().for_each(|run| expiry.add_run(run)),
         }
         let is_changed = expiry != **self.get_chain(&chain);
         if is_changed {
@@ -76,6 +87,7 @@ impl ExpirySet {
         for (&chain, expiry) in other.chains.iter().filter(|(chain, expiry)| self.get_chain(chain) != *expiry) {
             let ranges = expiry.ranges.iter().cloned();
             changes.extend(ranges.map(|ranges| ExpiryChange::Expire { chain, ranges, has_branches: true }));
+            changes.push(ExpiryChange::AddDueRuns { chain, runs: expiry.runs.clone() });
             changes.extend(expiry.releases.iter().cloned().map(|release| ExpiryChange::Release { chain, release }));
         }
         changes.retain(|change| merged.apply_change(change.clone()));

@@ -149,5 +149,5 @@ fn measure_chain_bytes(hold_count: u64) -> usize {
 
 #[test]
 fn size_follows_the_rules_and_holds_and_not_the_passes() {
-    assert_eq!([0, 10, 100].map(measure_chain_bytes), [154, 220, 725]);
+    assert_eq!([0, 10, 100].map(measure_chain_bytes), [155, 221, 726]);
 }

@@ -35,7 +35,14 @@ impl Cluster {
         !is_incomplete() && self.confirm_version().await && self.control.confirm_lineage().await && !is_incomplete()
     }
 
-    async fn confirm_version(&self) -> bool {
+    /// Returns whether a majority of the voters is live, so that this node is not cut off.
+    pub(crate) fn has_live_majority(&self) -> bool {
+        let voters = self.control.get_status().voters;
+        voters.iter().filter(|&&node| self.control.is_node_live(node)).count() > voters.len() / 2
+    }
+
+    /// Returns whether this node's state has everything that was committed before the call.
+    pub(crate) async fn confirm_version(&self) -> bool {
         let ask_voters = async {
             loop {
                 tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_control_state::{QUORUM_SIZE, Robot};
-use cbb_evidence::{DefectRecord, EvidenceError, EvidenceSegment};
+use cbb_evidence::{DefectRecord, EvidenceError, EvidenceSegment, PrecedingRange};
 use cbb_expiry::ExpirySet;
 use cbb_format::{
     ChainRange, CitationDigest, Hash, NodeId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary,
@@ -18,11 +18,12 @@ use cbb_replica::Replica;
 use cbb_spill::retain_bytes;
 
 use crate::branch_copies::list_replicas;
+use crate::expired_copies::{CountCopies, redact_expired_copies};
 use crate::holders::HolderClient;
 use crate::messages::{ListExtents, ReadRecords};
 use crate::plan::{RobotPlan, describe_unreadable};
 use crate::reconcile::{Portion, has_quorum};
-use crate::revocation::list_revocation_defects;
+use crate::revocation::{list_revocation_defects, retain_disputed_ranges};
 use crate::service::process_page;
 use crate::shard_client::ShardClient;
 use crate::{QueryError, QueryStats};
@@ -46,6 +47,8 @@ pub(crate) struct Fetched {
     pub(crate) is_confirmed: bool,
     /// The records that are saved as sealed, and are not shown to precede their key's revocation.
     pub(crate) revoked: Vec<DefectRecord>,
+    /// The entries of other branches at the sequences of `revoked` that do precede the revocation.
+    pub(crate) preceding_ranges: Vec<PrecedingRange>,
     /// Whether a quorum answered the index lookup and everything that it holds was read.
     pub(crate) is_available: bool,
 }
@@ -93,7 +96,7 @@ impl Fetcher {
         let mut unconfirmed_records = Vec::new();
         let mut segments = BTreeMap::<(StreamKey, ChainRange), _>::new();
         let (mut tombstones, mut citations, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
-        let mut revoked = Vec::new();
+        let (mut revoked, mut preceding_ranges) = (Vec::new(), Vec::new());
         for (stream, portion) in &plan.portions {
             // A new chain cannot be registered without a Raft majority.
             if (self.is_last_attempt || !plan.is_available)
@@ -134,8 +137,8 @@ impl Fetcher {
                 // A repair writes the records with their withheld payloads.
                 let unconfirmed = page.records.iter().filter(|record| !is_on_quorum(record));
                 unconfirmed_records.extend(unconfirmed.map(|record| (sender, record.clone())));
-                let records = self.filter_records(page.records).await?;
-                revoked.extend(list_revocation_defects(&self.shards, plan, &records).await?);
+                let records = self.filter_records(page.records, &portion.holders).await?;
+                revoked.extend(list_revocation_defects(&self.shards, plan, &records, &mut preceding_ranges).await?);
                 tombstones.extend(records.iter().filter(|record| record.is_tombstone()).cloned());
                 for record in records.iter().filter(|record| !record.is_tombstone()) {
                     // A restore can have lost the key and each entry that introduces it, and no retry helps then.
@@ -161,6 +164,7 @@ impl Fetcher {
             segment.is_saved |= start.is_some_and(|start| *start <= range.sequences.first);
         }
         merge_adjacent_defects(&mut revoked);
+        retain_disputed_ranges(&mut preceding_ranges, &revoked);
         merge_adjacent_defects(&mut unreadable);
         let is_available =
             plan.is_available && is_confirmed && unreadable.is_empty() && !plan.omissions.has_unreadable();
@@ -174,6 +178,7 @@ impl Fetcher {
             unreadable,
             is_confirmed,
             revoked,
+            preceding_ranges,
             is_available,
         })
     }
@@ -224,17 +229,33 @@ impl Fetcher {
         saved_starts
     }
 
-    /// Returns `records` without their expired payloads.
-    async fn filter_records(&self, records: Vec<StoredRecord>) -> Result<Vec<StoredRecord>, QueryError> {
+    /// Returns `records`, which one of `holders` has served, without their expired payloads.
+    async fn filter_records(
+        &self,
+        mut records: Vec<StoredRecord>,
+        holders: &[NodeId],
+    ) -> Result<Vec<StoredRecord>, QueryError> {
+        let describe_error =
+            |error| QueryError::Interrupted(format!("cannot remove the expired payloads of a record: {error}"));
+        let is_uncompared = &AtomicBool::new(false);
+        let count_copies = |request: CountCopies| async move {
+            let counts = request.count_in_replicas(&self.shards.cluster, holders).await;
+            is_uncompared.store(counts.is_none(), Ordering::Relaxed);
+            counts
+        };
+        let expiry = (&self.expiry_set, self.digest_secret);
+        redact_expired_copies(&self.platform, expiry, &mut records, count_copies).await.map_err(describe_error)?;
+        if is_uncompared.load(Ordering::Relaxed) && !self.is_last_attempt {
+            return Err(QueryError::Interrupted(format!(
+                "nodes {holders:?} did not compare a fork with expired entries"
+            )));
+        }
         if !records.iter().any(|record| self.expiry_set.may_filter(record.get_summary())) {
             return Ok(records);
         }
         let (expiry_set, digest_secret) = (self.expiry_set.clone(), self.digest_secret);
         let filter = move || expiry_set.filter_records(records, digest_secret);
-        let records = self.platform.run_blocking(WorkClass::Query, filter).await;
-        records.map_err(|error| {
-            QueryError::Interrupted(format!("cannot remove the expired payloads of a record: {error}"))
-        })
+        self.platform.run_blocking(WorkClass::Query, filter).await.map_err(describe_error)
     }
 
     /// Splits `sequences` into the part of each archived extent and the rest, so that a failed read affects only one.

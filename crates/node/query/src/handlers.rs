@@ -13,6 +13,7 @@ use cbb_stitch::Verdicts;
 use cbb_storage::Store;
 
 use crate::count_service::CountMatches;
+use crate::expired_copies::CountCopies;
 use crate::irregularities::FindIrregularities;
 use crate::messages::{
     ContainsEntries, FindNames, IndexLookup, ListExtents, QuorumRead, ReadRecords, ShardRequest, ShardResponse,
@@ -64,6 +65,10 @@ pub(crate) fn register_handlers(
     handlers.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });
     handlers.register_quorum_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
     handlers.register_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
+    handlers.register_read(
+        mesh,
+        |service, read: CountCopies| async move { Ok(read.count_in_store(&service.store).await?) },
+    );
     handlers.register_read(mesh, |service, read: CountMatches| async move { service.count_matches(read).await });
     handlers.register_read(mesh, |service, read: ContainsEntries| async move { service.check_entries(read).await });
     handlers.register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });

@@ -308,6 +308,10 @@ impl<'a> Loader<'a> {
                 has_new_defect | loaded.as_mut().is_some_and(|robot| robot.add_unlinked_sequences(&unlinked));
             evidence.record.unlinked_sequences = Vec::from_iter(BTreeSet::from_iter(unlinked));
             evidence.record.defects.extend(defects);
+            match &mut loaded {
+                Some(robot) => robot.add_preceding_ranges(fetched.preceding_ranges),
+                None => evidence.record.preceding_ranges = fetched.preceding_ranges,
+            }
             evidence.is_available = fetched.is_confirmed;
             let flags = [fetched.is_available, fetched.has_expired_payloads];
             fetched_segments.push(fetched.segments);

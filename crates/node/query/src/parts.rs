@@ -104,7 +104,7 @@ impl PartIssuer {
         let get_url = |node: NodeId| Some(format!("https://{}", state.nodes.get(node)?.api_address));
         let mut list =
             PartList { node_url: get_url(engine.cluster.mesh.get_node_id()).unwrap_or_default(), parts: Vec::new() };
-        let (mut requests, mut loads) = (Vec::new(), BTreeMap::new());
+        let (issuer, mut requests, mut loads) = (engine.cluster.mesh.get_node_id(), Vec::new(), BTreeMap::new());
         let mut expires_at = self.issued_at + TICKET_LIFETIME_NS;
         for (_, byte_count, sections) in parts {
             let mut nodes = engine.list_replicas(&sections[0]);
@@ -112,7 +112,7 @@ impl PartIssuer {
             nodes.first().into_iter().for_each(|&node| *loads.entry(node).or_insert(0) += byte_count);
             expires_at += byte_count as i64 * TICKET_LIFETIME_PER_BYTE_NS;
             let (ticket, section_count) =
-                (ticket_key.issue_ticket(expires_at, &(self.nonce, &sections)), sections.len());
+                (ticket_key.issue_ticket(expires_at, &(self.nonce, issuer, &sections)), sections.len());
             requests.extend(list_requests(&ticket, sections, &key, self.engine.2));
             list.parts.push(Part {
                 ticket,
@@ -142,7 +142,6 @@ impl Engine {
             let (engine, holders) = (engine.clone(), holders.clone());
             async move {
                 let (stream, sequences) = (request.section.stream, request.section.get_sequences());
-                // A ticket can be older than an expiry.
                 request.expiry_set = engine.cluster.control.get_state().expiry_set.select_chains([stream.chain]);
                 let mut nodes = holders.rank_holders(&stream, &engine.list_replicas(&request.section));
                 let section = holders.call(&mut nodes, &request, |(), bytes| std::future::ready(Ok(bytes))).await;
@@ -177,11 +176,16 @@ impl ScopedEngine {
     pub async fn serve_part(&self, user: &str, ticket: &[u8]) -> Result<Body, QueryError> {
         let (engine, now) = (&self.0, self.0.cluster.platform.clock.get_wall_time());
         let key = engine.cluster.control.get_state().transparency.settings.derive_recorder_key();
-        let (_nonce, sections): (u128, Vec<PartSection>) =
+        let (_nonce, issuer, sections): (u128, NodeId, Vec<PartSection>) =
             TicketKey::new(&key, user, &self.1).open_ticket(ticket, now)?;
         let slot = engine.part_slots.try_acquire(self.2).map(|slot| engine.create_lease(slot));
         let slot = slot
             .ok_or_else(|| QueryError::Overloaded("other readers leave this node no slot for a part; retry".into()))?;
+        // A ticket can be older than an expiry. Like a query, the issuer and a node without a majority go on unconfirmed.
+        let cluster = &engine.cluster;
+        if !cluster.confirm_version().await && issuer != cluster.mesh.get_node_id() && cluster.has_live_majority() {
+            return Err(QueryError::Unavailable("this node cannot confirm its expiry set; ask another node".into()));
+        }
         let sections = engine.stream_sections(list_requests(ticket, sections, &key, self.2), MAX_CONCURRENT_SECTIONS);
         Ok(start_body(encode_frames(sections.map_ok(|section| (Frame::Section, section))), slot))
     }

@@ -7,17 +7,17 @@
 use std::collections::BTreeMap;
 
 use cbb_control_state::Robot;
-use cbb_evidence::{DefectRecord, Reason};
+use cbb_evidence::{DefectRecord, PrecedingRange, Reason};
 use cbb_format::system::ChainHead;
 use cbb_format::{
-    DecodedSegment, FormatError, Hash, KeyId, RobotId, Segment, SequenceRange, StoredRecord, StreamClass, StreamKey,
-    Summary, SummaryFlags, Timestamp,
+    KeyId, RobotId, Segment, SequenceRange, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags, Timestamp,
 };
 use cbb_platform::WorkClass;
-use cbb_storage::{Store, StoreError};
+use cbb_storage::{ExpiredHead, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::QueryError;
+use crate::entry_hashes::{EntryHashes, compute_entry_hashes};
 use crate::messages::QuorumRead;
 use crate::plan::RobotPlan;
 use crate::shard_client::ShardClient;
@@ -89,16 +89,6 @@ impl Revocations {
     }
 }
 
-/// The first sequence of a record, and the hash of each of its entries.
-type EntryHashes = (u64, Vec<Hash>);
-
-/// It blocks.
-fn compute_entry_hashes(record: &StoredRecord) -> Result<EntryHashes, FormatError> {
-    let (segment, mut decoded) = (Segment::parse(record.segment.clone())?, DecodedSegment::default());
-    decoded.decode(&segment)?;
-    Ok((segment.sequences.first, decoded.get_hashes().to_vec()))
-}
-
 /// Asks how many of the first entries of each of `records` are shown to precede a revocation.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CountPrecedingEntries {
@@ -127,7 +117,8 @@ impl CountPrecedingEntries {
         let mut counts = vec![0; self.records.len()];
         for ((first, hashes), count) in self.records.iter().zip(&mut counts) {
             for &head in &heads {
-                *count += store.count_ancestors(&self.stream, head, first + *count as u64, &hashes[*count..]).await?;
+                let (first, hashes) = (first + *count as u64, &hashes[*count..]);
+                *count += store.count_ancestors(&self.stream, head, ExpiredHead::Differs, first, hashes).await?;
             }
         }
         Ok(counts)
@@ -135,44 +126,63 @@ impl CountPrecedingEntries {
 }
 
 /// Returns a `not_sealed` defect for those entries of `records` that are not shown to precede the revocation of their key.
-/// The `records` are of one stream of `plan`.
+/// The `records` are of one stream of `plan`. The other entries of each record of a revoked robot are added to `preceding`.
 pub(crate) async fn list_revocation_defects(
     shards: &ShardClient,
     plan: &RobotPlan,
     records: &[StoredRecord],
+    preceding: &mut Vec<PrecedingRange>,
 ) -> Result<Vec<DefectRecord>, QueryError> {
     let (revocations, mut groups) = (Revocations::new(&plan.robot), BTreeMap::<_, Vec<_>>::new());
-    for record in records.iter().filter(|record| !record.is_tombstone()) {
-        if let Some(revoked_at) = revocations.find_earlier_revocation(record) {
-            groups.entry(revoked_at).or_default().push(record.clone());
+    for record in records.iter().filter(|record| !revocations.0.is_empty() && !record.is_tombstone()) {
+        let Summary { stream, range, .. } = *record.get_summary();
+        match revocations.find_earlier_revocation(record) {
+            Some(revoked_at) => groups.entry(revoked_at).or_default().push(record.clone()),
+            None if stream.class == StreamClass::Sealed => {
+                preceding.push((stream.chain, range.sequences.first, range.sequences.last, range.last_hash));
+            }
+            None => {}
         }
     }
     let mut defects = Vec::new();
     for (revoked_at, records) in groups {
-        let counts = count_preceding_entries(shards, plan, revoked_at, records.clone()).await?;
-        for (Summary { stream, range, .. }, count) in records.iter().map(StoredRecord::get_summary).zip(counts) {
-            let (first_sequence, last_sequence) = (range.sequences.first + count as u64, range.sequences.last);
+        let stream = records[0].get_summary().stream;
+        let compute = move || records.iter().map(compute_entry_hashes).collect::<Result<Vec<_>, _>>();
+        let records = (shards.cluster.platform.run_blocking(WorkClass::Query, compute).await)
+            .map_err(|error| QueryError::Interrupted(format!("cannot decode a record of a revoked key: {error}")))?;
+        let heads = shards.state.revocation_heads.list_preceding(&stream.chain, revoked_at);
+        let request = CountPrecedingEntries { stream, revoked_at, heads, records: records.clone() };
+        for ((first, hashes), count) in records.into_iter().zip(count_preceding_entries(shards, plan, request).await?) {
+            let (first_sequence, last_sequence) = (first + count as u64, first + hashes.len() as u64 - 1);
             let defect = DefectRecord { chain: stream.chain, reason: Reason::NotSealed, first_sequence, last_sequence };
             defects.extend((first_sequence <= last_sequence).then_some(defect));
+            preceding
+                .extend(count.checked_sub(1).map(|index| (stream.chain, first, first + index as u64, hashes[index])));
         }
     }
     Ok(defects)
 }
 
-/// Returns the greatest count that a replica of a quorum gives for each of `records`, which is not empty.
+/// Keeps those of `preceding` that are at the sequences of one of `defects`, and so on another branch of a fork.
+pub(crate) fn retain_disputed_ranges(preceding: &mut Vec<PrecedingRange>, defects: &[DefectRecord]) {
+    preceding.retain(|&(chain, first, last, _)| {
+        defects
+            .iter()
+            .any(|defect| defect.chain == chain && defect.first_sequence <= last && first <= defect.last_sequence)
+    });
+    preceding.sort_unstable();
+    preceding.dedup();
+}
+
+/// Returns the greatest count that a replica of a quorum gives for each record of `request`.
 async fn count_preceding_entries(
     shards: &ShardClient,
     plan: &RobotPlan,
-    revoked_at: Timestamp,
-    records: Vec<StoredRecord>,
+    request: CountPrecedingEntries,
 ) -> Result<Vec<usize>, QueryError> {
-    let (stream, mut counts) = (records[0].get_summary().stream, vec![0; records.len()]);
-    let compute = move || records.iter().map(compute_entry_hashes).collect::<Result<_, _>>();
-    let records = (shards.cluster.platform.run_blocking(WorkClass::Query, compute).await)
-        .map_err(|error| QueryError::Interrupted(format!("cannot decode a record of a revoked key: {error}")))?;
-    let heads = shards.state.revocation_heads.list_preceding(&stream.chain, revoked_at);
+    let mut counts = vec![0; request.records.len()];
     let shard = shards.state.shards.get(plan.robot.shard).expect("every robot's shard is registered");
-    let quorum = shards.read_quorum(shard, CountPrecedingEntries { stream, revoked_at, heads, records }).await?;
+    let quorum = shards.read_quorum(shard, request).await?;
     if !quorum.is_quorum && plan.is_available && !shards.is_last_attempt {
         return Err(QueryError::Interrupted(format!("no quorum compared the receipts of robot {}", plan.robot.name)));
     }

@@ -19,6 +19,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::expired_copies::{CountCopies, redact_expired_copies};
 use crate::field_tally::FieldTally;
 use crate::filter::EventFilter;
 use crate::late_records::find_late_records;
@@ -457,6 +458,14 @@ impl Service {
         }));
         futures::stream::iter(reads).buffer_unordered(MAX_CONCURRENT_STREAMS).collect::<()>().await;
         for Progress { blocks, unreadable, .. } in &mut progress {
+            for Candidates { filter, records, .. } in blocks.iter_mut() {
+                let count_copies = |request: CountCopies| async move { request.count_in_store(&self.store).await.ok() };
+                if let Some(read) = records
+                    && redact_expired_copies(&self.platform, (&filter.expiry_set, 0), read, count_copies).await.is_err()
+                {
+                    *records = None;
+                }
+            }
             unreadable.extend(blocks.extract_if(.., |block| block.records.is_none()).map(|block| block.sequences));
         }
         progress

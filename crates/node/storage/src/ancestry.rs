@@ -8,6 +8,14 @@ use cbb_format::{Hash, SequenceRange, SequenceSet, StreamKey, Summary, Timestamp
 use crate::branching::{get_end_hash, read_held_hash};
 use crate::{Store, StoreError};
 
+/// How a search for ancestors treats a branch on which retention has deleted the hash at the head's sequence.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ExpiredHead {
+    Differs,
+    /// The branch has the head, unless another branch has it by hash.
+    Matches,
+}
+
 impl Store {
     /// Returns entries of `stream` whose receipts are at or before `deadline`. Every record with such a receipt that ends at
     /// or after `first_sequence` ends with one of them, or with an ancestor of one.
@@ -78,6 +86,7 @@ impl Store {
         &self,
         stream: &StreamKey,
         head: ChainHead,
+        expired_head: ExpiredHead,
         first_sequence: u64,
         hashes: &[Hash],
     ) -> Result<usize, StoreError> {
@@ -87,7 +96,7 @@ impl Store {
         let mut first_probes = [upper, 1].into_iter();
         while lower < upper {
             let count = first_probes.next().unwrap_or((lower + upper).div_ceil(2));
-            match self.find_ancestor_hash(stream, head, first_sequence + count as u64 - 1).await? {
+            match self.find_ancestor_hash(stream, head, expired_head, first_sequence + count as u64 - 1).await? {
                 Some(hash) if hash == hashes[count - 1] => lower = count,
                 _ => upper = count - 1,
             }
@@ -100,6 +109,7 @@ impl Store {
         &self,
         stream: &StreamKey,
         mut head: ChainHead,
+        expired_head: ExpiredHead,
         sequence: u64,
     ) -> Result<Option<Hash>, StoreError> {
         let ranges = self.reader.tables.streams.get_durable_ranges(stream);
@@ -109,19 +119,23 @@ impl Store {
         };
         let ranges = Vec::from_iter(ranges.iter());
         // A branch of a fork starts with the hash of an entry on another branch.
-        'branches: while head.sequence > sequence {
+        while head.sequence > sequence {
+            let mut holder = None;
             for &(layer, range) in &ranges {
-                if range.sequences.contains(head.sequence)
-                    && read_hash(layer.branch, range, head.sequence).await? == Some(head.hash)
-                {
-                    if range.sequences.first <= sequence {
-                        return read_hash(layer.branch, range, sequence).await;
-                    }
-                    (head.sequence, head.hash) = (range.sequences.first - 1, range.previous_hash);
-                    continue 'branches;
+                if !range.sequences.contains(head.sequence) {
+                    continue;
+                }
+                match read_hash(layer.branch, range, head.sequence).await? {
+                    Some(hash) if hash == head.hash => holder = Some((layer.branch, range)),
+                    None if expired_head == ExpiredHead::Matches => holder = holder.or(Some((layer.branch, range))),
+                    _ => {}
                 }
             }
-            return Ok(None);
+            let Some((branch, range)) = holder else { return Ok(None) };
+            if range.sequences.first <= sequence {
+                return read_hash(branch, range, sequence).await;
+            }
+            (head.sequence, head.hash) = (range.sequences.first - 1, range.previous_hash);
         }
         Ok((head.sequence == sequence).then_some(head.hash))
     }

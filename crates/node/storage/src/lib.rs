@@ -53,6 +53,7 @@ mod tables;
 pub mod testing;
 mod write_queue;
 
+pub use ancestry::ExpiredHead;
 pub use branching::Fork;
 pub use cache::WeightedCache;
 pub use config::StoreConfig;

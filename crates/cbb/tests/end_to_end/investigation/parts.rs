@@ -37,7 +37,10 @@ fn select_all() -> SelectionRequest {
 }
 
 async fn start_with_history() -> TestCluster {
-    let cluster = TestCluster::start().await;
+    add_history(TestCluster::start().await).await
+}
+
+async fn add_history(cluster: TestCluster) -> TestCluster {
     std::fs::write(cluster.get_path("history.toml"), SCENARIO).unwrap();
     cluster.run("sim history.toml --report report.json").await.assert_success();
     cluster
@@ -287,6 +290,37 @@ async fn start_numbering_proxy(cluster: &TestCluster) -> (Client, Attempts) {
     let endpoints = vec![start_mock_server(|_| axum::Router::new().fallback(forward)).await];
     let config = ClientConfig::load(&cluster.get_path("user.toml")).unwrap();
     (Client::new(&ClientConfig { endpoints, ..config }).unwrap(), attempts)
+}
+
+/// A node that cannot write applies nothing, and still has the payloads.
+#[tokio::test]
+async fn node_that_lacks_an_expiry_serves_no_part_of_an_earlier_plan() {
+    let cluster = add_history(TestCluster::start_with(3, "fault_injection_file = 'faults.json'").await).await;
+    let leader_index = crate::monitoring::find_leader_index(&cluster).await;
+    let stale_index = (leader_index + 1) % 3;
+    let ticket = fetch_parts(&cluster.nodes.client().with_single_endpoint(leader_index)).await.remove(0).ticket;
+    let fetch_part = async || {
+        let url = format!("http://{}{PART_PATH}", crate::http::get_loopback_address(&cluster, stale_index));
+        let request = crate::http::create_http_client().post(url).body(ticket.clone());
+        let response = request.bearer_auth(crate::http::read_administrator_token(&cluster)).send().await.unwrap();
+        (response.status(), response.text().await.unwrap())
+    };
+    wait_until("the node serves the part", async || (fetch_part().await.0 == 200).then_some(())).await;
+
+    let faults = cbb_fleet_simulator::NodeFaults { available_bytes: Some(0), ..Default::default() };
+    faults.write_file(&cluster.nodes.get_node_config_path(stale_index).with_file_name("faults.json")).unwrap();
+    wait_until("the node cannot write", async || {
+        cluster.run("retention set --other-types --max-age 1s").await;
+        cluster.run("status").await.stdout.contains("cannot write the control state").then_some(())
+    })
+    .await;
+    wait_until("the expiry is logged", async || {
+        cluster.run("retention apply").await;
+        cluster.run("retention list --format json").await.parse_json()["expiries"].get(0).map(drop)
+    })
+    .await;
+    let (status, body) = fetch_part().await;
+    assert!(status == 503 && body.contains("cannot confirm its expiry set"), "status={status}");
 }
 
 #[tokio::test]

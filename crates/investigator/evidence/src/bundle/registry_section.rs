@@ -126,7 +126,9 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
         _ => return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version")),
     };
     if header.version < BundleVersion::V4
-        && !(record.unlinked_sequences.is_empty() && record.returned_ranges.is_empty())
+        && !(record.unlinked_sequences.is_empty()
+            && record.returned_ranges.is_empty()
+            && record.preceding_ranges.is_empty())
     {
         return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version"));
     }

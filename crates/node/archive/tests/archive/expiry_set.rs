@@ -6,7 +6,7 @@ use cbb_archive::{Archive, LogLeaf, RetentionPlan};
 use cbb_expiry::ExpirySet;
 use cbb_format::{DecodedSegment, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary};
 use cbb_storage::testing::{DIGEST_SECRET, TestChain, read_stream};
-use cbb_storage::{Priority, Store};
+use cbb_storage::{ExpiredHead, Priority, Store};
 use parking_lot::Mutex;
 
 use crate::passes::archive_records;
@@ -107,6 +107,38 @@ async fn fork_that_was_stored_before_its_sequences_expired_stays_served() {
     node.upload_late(&fork_with_reset_clocks(&chain, 220), 220, 499).await;
     node.apply_plan(create_plan(chain.time + DAY_NS)).await;
     assert_eq!(node.find_payloads(&chain.stream).await, [Some((220, 499)); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_of_a_fork_serves_no_copy_that_another_replica_has_received_later() {
+    let (chain, set) = (TestChain::generate(0, 500), Arc::<Mutex<ExpirySet>>::default());
+    let (fork, first) = (fork_with_reset_clocks(&chain, 220), TestNode::open(&chain, set.clone()).await);
+    let (store, archive) = open_memory_node_in(SingleShard { expiry_set: set.clone(), ..Default::default() }).await;
+    let second = TestNode { store, archive, set };
+    second.upload_late(&chain, 0, 499).await;
+    for node in [&first, &second] {
+        node.upload_late(&fork, 220, 259).await;
+    }
+    first.apply_plan(create_plan(chain.time + DAY_NS)).await;
+    second.apply_plan(create_plan(chain.time + DAY_NS)).await;
+
+    let (expiry, mut served) = (second.set.lock().get_chain(&chain.stream.chain).clone(), Vec::new());
+    for record in read_stream(&second.store, &chain.stream).await.unwrap() {
+        let mut decoded = DecodedSegment::default();
+        decoded.decode(&Segment::parse(record.segment.clone()).unwrap()).unwrap();
+        let (first_sequence, mut originals) = (record.get_summary().range.sequences.first, Vec::new());
+        for run in expiry.list_possible_originals(record.get_summary()) {
+            let (head, hashes) = (run.get_head(chain.stream.chain), decoded.get_hashes());
+            let count = second.store.count_ancestors(&chain.stream, head, ExpiredHead::Matches, first_sequence, hashes);
+            originals.push((run, count.await.unwrap()));
+        }
+        let record = expiry.redact_copies(record, &originals, DIGEST_SECRET).unwrap();
+        let record = second.set.lock().filter_records(vec![record], DIGEST_SECRET).unwrap().remove(0);
+        if !record.get_summary().flags.intersects(cbb_format::SummaryFlags::REDACTED) {
+            served.push(record.get_summary().range);
+        }
+    }
+    assert_eq!(served, [fork.get_range(220, 239), fork.get_range(240, 259)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -76,3 +76,26 @@ async fn import_shows_that_resent_events_precede_a_revocation() {
     }
     assert_only_late_events_are_marked(&cluster).await;
 }
+
+#[tokio::test]
+async fn late_branch_of_a_fork_does_not_mark_the_earlier_branch() {
+    let cluster = TestCluster::start().await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    cluster.run("backup --output backup").await.assert_success();
+    robot.record_events(2, "common");
+    let mut image = robot.clone();
+    robot.record_events(2, "early");
+    upload_entries(&cluster, &robot, 6).await;
+    revoke_robot(&cluster).await;
+    start_new_history(&cluster, "revoking-disk").await;
+    image.record_events(3, "late");
+    upload_entries(&cluster, &image, 7).await;
+    cluster.run("node import revoking-disk").await.assert_success();
+
+    cluster.run(&format!("export {SELECTION} --output marks.cbb")).await.assert_success();
+    std::fs::write(cluster.get_path("root.json"), cluster.run("trust-root").await.assert_success().stdout).unwrap();
+    let expected = [(3, false), (4, false), (5, false), (5, true), (6, false), (6, true), (7, true)];
+    for source in [SELECTION, "--bundle marks.cbb --trust-root root.json"] {
+        assert_eq!(list_marks(&cluster, source).await, expected, "{source}");
+    }
+}

@@ -1,0 +1,101 @@
+//! Recognizes the copies of expired entries in a chain with branches.
+//!
+//! Two replicas can have different receipts for one entry. A sequence and a receipt then cannot tell the later copy from an
+//! entry of another branch, and a [`crate::Release`] of that branch covers both. Only hashes can tell them apart.
+
+use cbb_format::system::ChainHead;
+use cbb_format::{ChainId, ChainRange, Entry, FormatError, StoredRecord, Summary, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{ChainExpiry, Verdict, redact_payload, rewrite_payloads};
+
+/// A run matters only until each copy has expired by its own receipt, so the oldest ones are dropped.
+const MAX_RUNS_PER_CHAIN: usize = 64;
+
+/// Hash-linked entries, each of which one replica had received by `received_by`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DueRun {
+    pub received_by: Timestamp,
+    pub range: ChainRange,
+}
+
+impl DueRun {
+    /// Returns the last entry of the run, which is in `chain`.
+    pub fn get_head(&self, chain: ChainId) -> ChainHead {
+        ChainHead { chain, sequence: self.range.sequences.last, hash: self.range.last_hash }
+    }
+}
+
+impl ChainExpiry {
+    /// Returns the runs of those `records` that have expired by their receipts. Each record has its receipt.
+    pub fn list_due_runs(&self, mut records: Vec<(ChainRange, Timestamp)>) -> Vec<DueRun> {
+        records.sort_unstable();
+        let mut cutoffs = Vec::from_iter(self.ranges.iter().map(|ranges| ranges.received_before));
+        cutoffs.sort_unstable();
+        cutoffs.dedup();
+        let mut all_runs = Vec::new();
+        for cutoff in cutoffs {
+            let mut runs = Vec::<DueRun>::new();
+            for &(range, received_by) in records.iter().filter(|(_, receipt)| *receipt < cutoff) {
+                match runs.iter_mut().rfind(|run| run.range.is_continued_by(&range)) {
+                    Some(run) => {
+                        (run.range.sequences.last, run.range.last_hash) = (range.sequences.last, range.last_hash);
+                        run.received_by = run.received_by.max(received_by);
+                    }
+                    None => runs.push(DueRun { received_by, range }),
+                }
+            }
+            all_runs.extend(runs);
+        }
+        all_runs.sort_unstable();
+        all_runs.dedup();
+        all_runs.split_off(all_runs.len().saturating_sub(MAX_RUNS_PER_CHAIN))
+    }
+
+    pub(crate) fn add_run(&mut self, added: DueRun) {
+        if !self.runs.iter().any(|known| known.range == added.range && known.received_by <= added.received_by) {
+            self.runs.retain(|known| known.range != added.range);
+            self.runs.insert(self.runs.partition_point(|known| *known < added), added);
+            self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS_PER_CHAIN));
+        }
+    }
+
+    /// Returns the runs of which the record of `summary` can be a copy that a release would serve.
+    pub fn list_possible_originals(&self, summary: &Summary) -> Vec<DueRun> {
+        let sequences = summary.range.sequences;
+        if !self.releases.iter().any(|release| release.sequences.overlaps(sequences)) {
+            return Vec::new();
+        }
+        let is_possible = |run: &&DueRun| {
+            run.range.sequences.intersect(&sequences).is_some_and(|common| {
+                self.ranges.iter().any(|ranges| {
+                    (run.received_by < ranges.received_before && ranges.received_before <= summary.received_at)
+                        && ranges.sequences.overlaps(common)
+                        && ranges.clocks.contains(&summary.first)
+                })
+            })
+        };
+        self.runs.iter().filter(is_possible).copied().collect()
+    }
+
+    /// Returns `record` without the payloads that have expired in `originals`. Each of those runs has the number of the first
+    /// entries of `record` that lead to its last entry by hashes. It blocks.
+    pub fn redact_copies(
+        &self,
+        record: StoredRecord,
+        originals: &[(DueRun, usize)],
+        digest_secret: u64,
+    ) -> Result<StoredRecord, FormatError> {
+        let Summary { stream, range, .. } = *record.get_summary();
+        let has_expired = |entry: &Entry<'_>| {
+            originals.iter().any(|(run, count)| {
+                entry.header.sequence - range.sequences.first < *count as u64
+                    && run.range.sequences.contains(entry.header.sequence)
+                    && self.judge_entry(entry, stream.class, run.received_by) == Verdict::Expired
+            })
+        };
+        let redacted =
+            rewrite_payloads(&record, digest_secret, |entry| has_expired(entry) && redact_payload(entry).is_some())?;
+        Ok(redacted.unwrap_or(record))
+    }
+}
