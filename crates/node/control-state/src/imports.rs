@@ -41,6 +41,14 @@ pub struct DiskOwner {
     pub since: i64,
 }
 
+/// The disk that a node has last reported.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportedDisk {
+    pub since: i64,
+    /// Whether it has replaced another disk, and has not yet been refilled.
+    pub is_recovering: bool,
+}
+
 /// A change of the pending imports. Each one is idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ImportCommand {
@@ -50,6 +58,10 @@ pub enum ImportCommand {
     Finish { name: String },
     /// Starts an import for each replica set of the lost `node` that has lost a write quorum.
     AwaitLostReplicas { node: NodeId, time: i64 },
+    /// Records the disk that a node uses. A newer one than the recorded one has replaced that, and lacks its records.
+    ReportDisk(DiskOwner),
+    /// States that a node has fetched, onto its new disk, what its peers hold.
+    FinishDiskRecovery(DiskOwner),
     /// States that the replicas have everything of one disk.
     ResolveDisk(DiskOwner),
     /// States that the replicas have compared the declaration of `robot` with their ranges, and have reported any loss.
@@ -75,6 +87,7 @@ pub struct Imports {
     by_name: OrdMap<String, Arc<PendingImport>>,
     /// The fork era and the node of each disk of another history that has been imported completely.
     history_disks: Arc<BTreeSet<(u64, NodeId)>>,
+    disks: Arc<BTreeMap<NodeId, ReportedDisk>>,
     pub deferred_expiries: DeferredExpiries,
     pub logs: ImportedLogs,
 }
@@ -83,6 +96,11 @@ impl Imports {
     /// Returns the import called `name`.
     pub fn get(&self, name: &str) -> Option<&PendingImport> {
         self.by_name.get(name).map(Arc::as_ref)
+    }
+
+    /// Returns the disk that `node` has last reported.
+    pub fn get_disk(&self, node: NodeId) -> Option<ReportedDisk> {
+        self.disks.get(&node).copied()
     }
 
     /// Iterates over the imports in the order of their names.
@@ -146,6 +164,11 @@ impl ControlState {
             }
             ImportCommand::Finish { name } => drop(self.imports.by_name.remove(&name)),
             ImportCommand::AwaitLostReplicas { node, time } => self.await_lost_replicas(node, time),
+            ImportCommand::ReportDisk(owner) => self.report_disk(owner),
+            ImportCommand::FinishDiskRecovery(DiskOwner { node, since }) => {
+                let disk = Arc::make_mut(&mut self.imports.disks).get_mut(&node);
+                disk.into_iter().for_each(|disk| disk.is_recovering &= disk.since != since);
+            }
             // A disk that is newer than the loss has none of the lost records.
             ImportCommand::ResolveDisk(DiskOwner { node, since }) => self.imports.update_lost_replicas(|import| {
                 if import.awaits_node(node) && since <= import.started_at {
@@ -184,6 +207,18 @@ impl ControlState {
         Ok(())
     }
 
+    fn report_disk(&mut self, DiskOwner { node, since }: DiskOwner) {
+        let known = self.imports.get_disk(node);
+        if known.is_none_or(|known| known.since != since) {
+            // A restore has a gap of its own for the disks that it has replaced.
+            let is_recovering = known.is_some_and(|known| known.since < since) && !self.is_being_restored();
+            Arc::make_mut(&mut self.imports.disks).insert(node, ReportedDisk { since, is_recovering });
+            if is_recovering {
+                self.await_lost_replicas(node, since);
+            }
+        }
+    }
+
     fn start_import(&mut self, name: String, started_at: i64) -> &mut PendingImport {
         let create_import = || Arc::new(PendingImport { started_at, ..PendingImport::default() });
         Arc::make_mut(self.imports.by_name.entry(name).or_insert_with(create_import))
@@ -202,9 +237,18 @@ impl ControlState {
             let robots = self.robots.iter_shard(shard.id).filter(|robot| !robot.is_recorder);
             let robots = Vec::from_iter(robots.map(|robot| robot.name.clone()));
             for set in shard.previous.iter().chain([&shard.replicas]).map(|set| BTreeSet::from(*set)) {
-                let lost_nodes = Vec::from_iter(set.iter().copied().filter(|id| self.nodes.is_gone(*id)));
-                if lost_nodes.contains(&node) && lost_nodes.len() >= QUORUM_SIZE && !robots.is_empty() {
-                    let import = self.start_import(format_import_name("replicas".to_owned(), &set), time);
+                // A node that is still refilling a new disk has lost its copies too.
+                let get_new_disk = |id: &NodeId| self.imports.get_disk(*id).filter(|disk| disk.is_recovering);
+                let is_lost = |id: &NodeId| self.nodes.is_gone(*id) || get_new_disk(id).is_some();
+                let lost_nodes = Vec::from_iter(set.iter().copied().filter(is_lost));
+                let has_gone_node = set.iter().any(|id| self.nodes.is_gone(*id));
+                if has_gone_node && lost_nodes.contains(&node) && lost_nodes.len() >= QUORUM_SIZE && !robots.is_empty()
+                {
+                    // Only a disk from before `started_at` ends the wait, and a new disk must not.
+                    let started_at =
+                        set.iter().filter_map(get_new_disk).map(|disk| disk.since - 1).fold(time, i64::min);
+                    let import = self.start_import(format_import_name("replicas".to_owned(), &set), started_at);
+                    import.started_at = import.started_at.min(started_at);
                     // A node that has returned with an empty disk is no longer gone, but its old disk is still awaited.
                     import.lost_nodes.extend(lost_nodes);
                     import.robots.extend(robots.iter().cloned());

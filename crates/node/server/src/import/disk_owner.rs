@@ -3,17 +3,21 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
+use std::sync::Weak;
+use std::time::Duration;
 
-use cbb_control_state::{ControlState, DiskOwner};
+use cbb_control_state::{Command, ControlState, DiskOwner, ImportCommand};
 use cbb_format::NodeId;
 use cbb_platform::{Platform, WorkClass};
 
+use crate::Node;
 use crate::audit::{AUDIT_DIRECTORY_NAME, rank_holders};
 
 const FILE_NAME: &str = "owner.json";
 /// In release 0.1.0, two peers observed each node, and each peer listed its observed nodes in this file.
 const GENERATION_FILE_NAME: &str = "generation";
 const OBSERVER_COUNT: usize = 2;
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns the owner of `data_directory`. Earlier releases recorded none.
 pub(super) async fn read_disk_owner(platform: &Platform, data_directory: &Path) -> Option<DiskOwner> {
@@ -70,4 +74,35 @@ pub(crate) async fn claim_disk(platform: &Platform, data_directory: &Path, node:
     if let Err(error) = platform.run_blocking(WorkClass::Disk, write).await {
         tracing::warn!(%error, "cannot record the owner of data_directory");
     }
+}
+
+/// Commits what the control state lacks about the disk of `owner`. Returns true once it lacks nothing.
+async fn report_disk_state(node: &Node, owner: DiskOwner) -> Result<bool, cbb_consensus::ControlError> {
+    node.control.confirm_version().await?;
+    let state = node.control.get_state();
+    let command = match state.imports.get_disk(node.id).filter(|disk| disk.since == owner.since) {
+        None => ImportCommand::ReportDisk(owner),
+        Some(disk) if !disk.is_recovering => return Ok(true),
+        Some(_) => {
+            let is_recovered = state.shards.iter_node(node.id).all(|shard| node.replica.is_up_to_date(shard.id));
+            // The recovery can rest on a declaration in an outbox, whose commit must still find this disk recovering.
+            let is_committed = |peer: NodeId| !node.control.is_declared_lost(peer) || state.nodes.is_gone(peer);
+            if !is_recovered || !state.nodes.iter_members().all(|peer| is_committed(peer.id)) {
+                return Ok(false);
+            }
+            ImportCommand::FinishDiskRecovery(owner)
+        }
+    };
+    node.control.propose(Command::Import(command)).await.map(|_| false)
+}
+
+/// Tells the control state when the node has a new disk, and when that has been refilled.
+pub(crate) async fn report_own_disk(node: Weak<Node>) -> Option<()> {
+    let (platform, directory) =
+        node.upgrade().map(|node| (node.platform.clone(), node.config.data_directory.clone()))?;
+    let owner = read_disk_owner(&platform, &directory).await?;
+    while !report_disk_state(&*node.upgrade()?, owner).await.unwrap_or(false) {
+        tokio::time::sleep(REPORT_INTERVAL).await;
+    }
+    Some(())
 }

@@ -13,7 +13,7 @@ mod sender;
 
 pub use cbb_archive::Backend;
 pub use directory::import_directory;
-pub(crate) use disk_owner::claim_disk;
+pub(crate) use disk_owner::{claim_disk, report_own_disk};
 pub(crate) use own_disk::{import_superseded_states, watch_lost_replicas};
 pub use protocol::{ImportError, ImportRequest};
 pub use receiver::{create_abandon_command, describe_pending_imports, handle_request};

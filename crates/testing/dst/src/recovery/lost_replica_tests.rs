@@ -1,12 +1,13 @@
-//! Declares two replicas of one set lost, at each phase of the shard's move, and expects a pending import.
+//! Loses two replicas of one set, at each phase of the shard's move, and expects a pending import.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_api::operations::MembershipAction;
-use cbb_control_state::ControlState;
+use cbb_control_state::{ControlState, Robot};
 use cbb_format::NodeId;
+use cbb_platform::MemoryFileSystem;
 
 use super::driver::Driver;
 use crate::network::Cut;
@@ -31,24 +32,39 @@ fn get_member_state(driver: &mut Driver<'_>, index: usize) -> Arc<ControlState> 
     driver.get_server(index).get_node().expect("the node runs").control.get_state()
 }
 
-async fn remove_two_replicas(simulation: &mut Simulation, second_declaration: SecondDeclaration) {
+/// Switches off two replicas of the first robot's shard. Returns the driver, the robot and the indexes of the replicas.
+async fn stop_two_replicas(simulation: &mut Simulation) -> (Driver<'_>, Arc<Robot>, [usize; 3]) {
     assert_eq!(simulation.world.servers.len(), 6);
     let mut driver = Driver::new(simulation, false);
     (driver.load.fault_probability, driver.load.question_probability) = (0.0, 0.0);
     driver.run_load(Duration::from_secs(3)).await;
     let state = get_member_state(&mut driver, 0);
-    let robot = state.robots.get_by_name(&format_robot_name(0)).unwrap();
-    let replicas = state.get_robot_shard(robot.id).unwrap().replicas;
-    let [first, second, survivor] = replicas.map(|node| node.0 as usize - 1);
+    let robot = state.robots.get_by_name(&format_robot_name(0)).unwrap().clone();
+    let replicas = state.get_robot_shard(robot.id).unwrap().replicas.map(|node| node.0 as usize - 1);
     // The robots are cut off too, because a robot that connects ends its own wait.
-    let hosts = driver.simulation.world.robots.iter().map(|robot| robot.machine.host).chain([first, second]).collect();
+    let hosts = driver.simulation.world.robots.iter().map(|robot| robot.machine.host).chain(replicas[..2].to_vec());
+    let hosts = hosts.collect();
     driver.simulation.world.fabric.set_cut(Cut { hosts, is_rejecting: true, ..Cut::default() });
-    for index in [first, second] {
-        driver.get_server(index).switch_off();
-        driver.get_server(index).is_removal_requested = true;
-    }
+    replicas[..2].iter().for_each(|index| driver.get_server(*index).switch_off());
     driver.run_load(Duration::from_secs(7)).await;
+    (driver, robot, replicas)
+}
 
+/// Removes the nodes at `indexes`, and then expects an import of `robot` that awaits the first two of `replicas`.
+async fn check_import_after_removal(driver: &mut Driver<'_>, indexes: &[usize], robot: &Robot, replicas: [usize; 3]) {
+    for &index in indexes {
+        driver.get_server(index).is_removal_requested = true;
+        driver.change_membership(index, MembershipAction::Remove).await.unwrap();
+    }
+    let imports = get_member_state(driver, replicas[2]).imports.clone();
+    let expected_nodes = BTreeSet::from_iter(replicas[..2].iter().map(|index| NodeId(*index as u32 + 1)));
+    if !imports.iter().any(|(_, import)| import.has_robot(robot) && import.lost_nodes == expected_nodes) {
+        driver.simulation.report_violation(format!("no import awaits {expected_nodes:?}: {imports:?}"));
+    }
+}
+
+async fn remove_two_replicas(simulation: &mut Simulation, second_declaration: SecondDeclaration) {
+    let (mut driver, robot, replicas @ [first, second, survivor]) = stop_two_replicas(simulation).await;
     driver.change_membership(first, MembershipAction::DeclareLost).await.unwrap();
     if let SecondDeclaration::AfterMove(delay) = second_declaration {
         let mut states = driver.get_server(survivor).get_node().unwrap().control.subscribe();
@@ -57,17 +73,30 @@ async fn remove_two_replicas(simulation: &mut Simulation, second_declaration: Se
         driver.run_load(delay).await;
     }
     driver.change_membership(second, MembershipAction::DeclareLost).await.unwrap();
-    let imports = driver.run_load_until(async |driver| {
-        let state = get_member_state(driver, survivor);
-        state.nodes.is_gone(replicas[1]).then(|| state.imports.clone()).ok_or("the loss is not committed".into())
-    });
-    let imports = imports.await.unwrap();
-    let expected_nodes = BTreeSet::<NodeId>::from([replicas[0], replicas[1]]);
-    if !imports.iter().any(|(_, import)| import.has_robot(robot) && import.lost_nodes == expected_nodes) {
-        driver.simulation.report_violation(format!("{second_declaration:?} leaves {imports:?}"));
-    }
-    for index in [first, second] {
-        driver.change_membership(index, MembershipAction::Remove).await.unwrap();
+    check_import_after_removal(&mut driver, &[first, second], &robot, replicas).await;
+}
+
+#[test]
+fn lost_replica_starts_an_import_if_another_has_a_new_disk() {
+    for is_declared_first in [false, true] {
+        let schedule = async move |simulation: &mut Simulation| {
+            let (mut driver, robot, replicas @ [first, second, _]) = stop_two_replicas(simulation).await;
+            for is_declaration in [is_declared_first, !is_declared_first] {
+                if is_declaration {
+                    driver.change_membership(first, MembershipAction::DeclareLost).await.unwrap();
+                } else {
+                    driver.get_server(second).machine.disk = MemoryFileSystem::default();
+                    driver.get_server(second).switch_on();
+                    let robots = driver.simulation.world.robots.iter();
+                    let hosts = robots.map(|robot| robot.machine.host).chain([first]).collect();
+                    driver.simulation.world.fabric.set_cut(Cut { hosts, is_rejecting: true, ..Cut::default() });
+                }
+                driver.run_load(Duration::from_secs(3)).await;
+            }
+            check_import_after_removal(&mut driver, &[first], &robot, replicas).await;
+        };
+        let outcome = run_schedule(SEED, Variant::default(), Setup::default(), schedule);
+        assert_eq!(outcome.violations, [""; 0], "is_declared_first={is_declared_first}");
     }
 }
 

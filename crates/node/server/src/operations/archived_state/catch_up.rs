@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::Node;
-use crate::import::{import_superseded_states, watch_lost_replicas};
+use crate::import::{import_superseded_states, report_own_disk, watch_lost_replicas};
 use crate::operations::lineage::check_lineage;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -70,6 +70,7 @@ fn start_completion(node: &Arc<Node>) {
 pub(super) async fn catch_up(node: Weak<Node>) {
     let Some(current) = node.upgrade() else { return };
     start_completion(&current);
+    current.tasks.spawn(report_own_disk(node.clone()).map(drop));
     current.tasks.spawn(watch_lost_replicas(node.clone()).map(drop));
     let (archive, (merged_sender, mut is_merged)) = (current.history.archive.clone(), watch::channel(false));
     current.tasks.spawn(
