@@ -54,6 +54,7 @@ The model `replica/tests/model/removal.rs` tries every order of declarations, co
 | One disk has the whole registry, and closed a gap although events were on two other disks only | The merge starts a pending import for each replica set of that history, before the gap can close. The first era that the cluster lacks identifies the history, so that a member's rolled-back disk does not end the wait | Keeping the gap open until all disks but one are imported. An open gap refuses enrolments and tokens, and a diverged follower would always need an operator |
 | A robot that was already connected never ended its wait, because it declares its holdings only on a new connection | The node closes the connection once | The holdings from the start of the connection, which miss later acknowledgements. A new message, which agents of 0.1.0 do not know |
 | An unknown hold made an import skip every expiry | The changes are deferred in the control state. Each shard's primary evaluates those holds like a retention pass, and commits the rest. The payloads are served until then | Skipping by site or robot, since a hold keeps what its events cite in any chain. Enforcing the deferred changes on reads, which would hide the held payloads from the hold's own query |
+| One replica was declared lost while another had an empty disk, and no import started | Each node commits the age of its disk, and when a new disk is refilled. Until then it counts as lost beside a declared node. The commit needs a leader, so the node can answer shortly before it | Counting every replica that has just started, since no node can tell that its disk is current. An ordinary restart would then start an import |
 | Imported events were logged again, and so witnessed late | The other log's head is kept, its records are stored under a recorder robot of this history, and an export adds its cosigned leaves. The verifiers already take the earliest time | Relying on a witness that reads the leaves. It supplies the first time only if it still runs and trusts the restored log |
 | A directory of 0.1.0 has no `owner.json` | `audit/generation` lists the nodes that the owner observed, which the placement rule maps back to one node | An option that names the node, which an operator would have to know about |
 
