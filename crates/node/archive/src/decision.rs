@@ -173,7 +173,10 @@ impl Context {
             }
         }
         let decided = decision.set.get_chain(&chain).clone();
-        if let Some(records) = table.records {
+        if let Some(mut records) = table.records {
+            for status in streams {
+                records.extend(self.list_records_of_later_blocks(&status.key, &decided).await?);
+            }
             decision.add_change(ExpiryChange::AddDueRuns { chain, runs: decided.list_due_runs(records) });
         }
         for status in streams.iter().filter(|_| has_branches && decided != committed) {
@@ -233,6 +236,30 @@ impl Context {
             }
         }
         Ok(())
+    }
+
+    /// Returns the records, with their receipts, of the blocks of `stream` that arrived after the cutoff of their sequences.
+    /// A block has the receipt of its last record, so an earlier record can have expired with another branch's sequences.
+    async fn list_records_of_later_blocks(
+        &self,
+        stream: &StreamKey,
+        expiry: &ChainExpiry,
+    ) -> Result<Vec<(ChainRange, Timestamp)>, ArchiveError> {
+        let ranges = expiry.get_ranges().to_vec();
+        let is_later = move |block: &Summary| {
+            ranges.iter().any(|ranges| {
+                block.received_at >= ranges.received_before && ranges.sequences.overlaps(block.range.sequences)
+            })
+        };
+        let (blocks, mut records) = (self.store.find_blocks(stream, SequenceRange::ALL, is_later).await?, Vec::new());
+        for block in blocks.iter().filter(|block| !block.flags.intersects(cbb_format::SummaryFlags::EXPIRED)) {
+            self.record_progress();
+            match self.store.read_summaries(stream, block.range.sequences).await {
+                Err(StoreError::Corrupt { .. }) => {}
+                summaries => records.extend(summaries?.iter().map(|record| (record.range, record.received_at))),
+            }
+        }
+        Ok(records)
     }
 
     /// Returns `range` with the rest of the records at its ends, because a hold keeps whole records.

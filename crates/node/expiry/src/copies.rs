@@ -1,7 +1,7 @@
 //! Recognizes the copies of expired entries in a chain with branches.
 //!
 //! Two replicas can have different receipts for one entry. A sequence and a receipt then cannot tell the later copy from an
-//! entry of another branch, and a [`crate::Release`] of that branch covers both. Only hashes can tell them apart.
+//! entry of another branch, so whatever serves that branch serves the copy too. Only hashes can tell them apart.
 
 use cbb_format::system::ChainHead;
 use cbb_format::{ChainId, ChainRange, Entry, FormatError, StoredRecord, Summary, Timestamp};
@@ -30,6 +30,7 @@ impl ChainExpiry {
     /// Returns the runs of those `records` that have expired by their receipts. Each record has its receipt.
     pub fn list_due_runs(&self, mut records: Vec<(ChainRange, Timestamp)>) -> Vec<DueRun> {
         records.sort_unstable();
+        records.dedup();
         let mut cutoffs = Vec::from_iter(self.ranges.iter().map(|ranges| ranges.received_before));
         cutoffs.sort_unstable();
         cutoffs.dedup();
@@ -60,18 +61,13 @@ impl ChainExpiry {
         }
     }
 
-    /// Returns the runs of which the record of `summary` can be a copy that a release would serve.
+    /// Returns the runs of which the record of `summary` can be a copy that has not expired by its own receipt.
     pub fn list_possible_originals(&self, summary: &Summary) -> Vec<DueRun> {
-        let sequences = summary.range.sequences;
-        if !self.releases.iter().any(|release| release.sequences.overlaps(sequences)) {
-            return Vec::new();
-        }
         let is_possible = |run: &&DueRun| {
-            run.range.sequences.intersect(&sequences).is_some_and(|common| {
+            run.range.sequences.intersect(&summary.range.sequences).is_some_and(|common| {
                 self.ranges.iter().any(|ranges| {
                     (run.received_by < ranges.received_before && ranges.received_before <= summary.received_at)
                         && ranges.sequences.overlaps(common)
-                        && ranges.clocks.contains(&summary.first)
                 })
             })
         };

@@ -142,6 +142,22 @@ async fn release_of_a_fork_serves_no_copy_that_another_replica_has_received_late
 }
 
 #[tokio::test(start_paused = true)]
+async fn record_that_expires_inside_a_later_block_is_identified_by_its_hash() {
+    let chain = TestChain::generate(0, 500);
+    let (fork, node) = (fork_with_reset_clocks(&chain, 220), TestNode::open(&chain, Arc::default()).await);
+    let plan = create_plan(chain.time + DAY_NS);
+    let cutoff = plan.default_cutoff.unwrap();
+    let records =
+        [(220, cutoff - 1), (221, cutoff)].map(|(first, time)| set_receipt(fork.build_record(first, first), time));
+    node.store.insert(records.to_vec(), Priority::Live).await.unwrap();
+    node.store.flush().await.unwrap();
+    node.apply_plan(plan).await;
+    let later_copy = set_receipt(records[0].clone(), cutoff + 1);
+    let originals = node.set.lock().get_chain(&chain.stream.chain).list_possible_originals(later_copy.get_summary());
+    assert!(originals.iter().any(|run| run.range.last_hash == fork.entries[220].hash), "{originals:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn rule_for_some_types_deletes_a_revoked_copy() {
     let mut chain = TestChain::new(0);
     (1..100).for_each(|index| _ = chain.append_event("lidar", vec![index]));
