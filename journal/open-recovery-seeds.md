@@ -86,14 +86,18 @@ The other copy should be `Withheld`, since its clocks are within the bound. But 
 forked stream, on the assumption that "the store has dropped each duplicate". That holds within one replica only. `compare_run` could also have made the release; the log does not show which.
 The payload is served until a pass has a cutoff after 32.575.
 
-**Built.** For a chain with branches, a pass also commits its **due runs**: the hash-linked ranges that had expired by its own receipts, each with its last hash. If a release would serve a record
-at those sequences, the read asks the record's holders which of its entries lead to that hash, and removes their payloads. The releases stay as they were.
+**Built.** For a chain with branches, a pass also commits its **due runs**: the hash-linked ranges that had expired by its own receipts, each with its last hash. If a record
+at those sequences has a later receipt, the read asks the record's holders which of its entries lead to that hash, and removes their payloads. The releases stay as they were.
 
 | Option, on paper | Why not |
 |---|---|
 | Release only what differs from the expired hashes | A release names sequences and a receipt. The first replica's correct release of the other branch covers the second replica's copy |
 | Use the latest receipt of all replicas | A replica that is down delays the expiry or is missed, and a late resend postpones it |
 | Release single records by hash | Replicas cut the same entries into different records |
+
+**The first fix left the seed failing.** It compared only the records that a release served, as the inference above suggests. But a pass lists whole blocks, which have the receipt of their last record, while
+a read judges each record by its own. A record in a later block can therefore expire at sequences that the other branch made due, and neither its hash nor its clocks reach the set. The pass now also reads those blocks
+(`record_that_expires_inside_a_later_block_is_identified_by_its_hash`), and a read compares whatever the clocks say. This second cause is inferred from the code. The seed passes since, on a build whose other commits can have shifted it.
 
 **Limits.** A chain keeps 64 runs, and has none from before its second branch. The later copy stays on its disk, unserved, until its own receipt expires.
 
