@@ -96,9 +96,14 @@ impl Recovery {
     ) {
         let Some(last_range) = held.get_ranges().last() else { return };
         let holes = SequenceSet::from_iter([SequenceRange::new(0, last_range.last)]).subtract(held);
-        let mut explained = held.subtract(missing_predecessors);
+        if holes.is_empty() && lost.is_empty() {
+            return;
+        }
+        // An import brings no tombstone, so an expired predecessor stays missing.
+        let expired = expiry.list_expired_sequences(&TypeSelection::all(), Timestamp::MIN);
+        let mut explained = held.subtract(&missing_predecessors.subtract(&expired));
         for &hole in holes.get_ranges() {
-            if expiry.has_expired(&TypeSelection::all(), hole, Timestamp::MIN) {
+            if expired.covers(hole) {
                 explained.insert(hole);
                 let (reason, first_sequence, last_sequence) = (Reason::Expired, hole.first, hole.last);
                 self.expired_holes.push(DefectRecord { chain, reason, first_sequence, last_sequence });
@@ -176,6 +181,7 @@ mod tests {
         assert_eq!(find_recovery(&[(0, 9), (30, 40)], &[(29, 29)], &[]), [vec![], vec![]]);
         assert_eq!(find_recovery(&[(0, 40)], &[], &[]), [vec![(10, 29)], vec![]]);
         assert_eq!(find_recovery(&[(0, 40)], &[(29, 29)], &[]), [vec![(10, 28)], vec![]]);
+        assert_eq!(find_recovery(&[(0, 40)], &[(29, 29)], &[(0, 29)]), [vec![(10, 29)], vec![]]);
         assert_eq!(find_recovery(&[(20, 40)], &[(19, 19)], &[(0, 19)]), [vec![(10, 29)], vec![(0, 19)]]);
         assert_eq!(find_recovery(&[(20, 40)], &[(19, 19)], &[(0, 15)]), [vec![(20, 29)], vec![]]);
         assert_eq!(find_recovery(&[(0, 9)], &[], &[(0, 29)]), [vec![], vec![]]);

@@ -1,4 +1,6 @@
 //! Checks that an answer obeys the confirmed enrolments, revocations and retention passes, and hides no stranded event.
+//!
+//! Each excuse of a recovery run names its row of "Limits of any design" in `docs/architecture.md`, or the rule that it follows.
 
 use cbb_evidence::Reason;
 
@@ -8,6 +10,9 @@ use crate::site::SITE;
 use crate::truth::format_robot_name;
 use crate::truth::{CLUSTER_TIME_ERROR_NS, TrueEvent};
 
+/// A hold keeps what its window cites, and 5 s after the window. A block of a forked chain adds up to 2 s.
+const HOLD_MARGIN_NS: i64 = 7 * cbb_format::NANOSECONDS_PER_SECOND;
+
 impl AnswerCheck<'_> {
     pub fn check_acts(&self, positions: &Positions) -> Result<(), String> {
         self.check_stranded_events(positions)?;
@@ -15,7 +20,7 @@ impl AnswerCheck<'_> {
         self.check_expiry(positions)
     }
 
-    /// Returns whether the answering node must know every confirmed act. An accepted gap leaves the registry of its
+    /// Returns whether the answering node must know every confirmed act (the limit "stale node"). An accepted gap leaves the registry of its
     /// period unconfirmed, which excuses nothing once the disks are imported.
     fn is_registry_current(&self) -> bool {
         self.listing.summary.registry_confirmed
@@ -53,7 +58,7 @@ impl AnswerCheck<'_> {
         let administration = &truth.administration;
         let is_declared = administration.iter_open_disasters(self.asked_at).all(|disaster| disaster.is_declared);
         let is_owed = |event: &TrueEvent, name: &String| {
-            // A robot that is rolled back with the disks continues a chain from which nothing is missing.
+            // The limit "rollback": a robot that is rolled back with the disks continues a chain from which nothing is missing.
             let is_branch_unknown = !is_declared && truth.restored_robots.contains(&event.robot);
             let has_area = !selection.zones.is_empty() || selection.near.is_some();
             truth.is_site_event(event)
@@ -100,7 +105,7 @@ impl AnswerCheck<'_> {
                 ActKind::Enrollment { robot, chain, .. } => robot == event.robot && chain != event.token.chain,
                 _ => false,
             });
-            // A robot resends what a disaster has stranded, and that copy arrives after the revocation.
+            // The limit "late copy": a robot resends what a disaster has stranded, or a removed node hands it off.
             let can_be_resent = administration.has_hand_off || self.truth.is_stranded(event, self.asked_at);
             let is_later =
                 |time| can_be_resent || event.saved_at.is_none_or(|saved_at| saved_at > time - CLUSTER_TIME_ERROR_NS);
@@ -122,14 +127,16 @@ impl AnswerCheck<'_> {
     /// No payload that has expired is served. A node with an unconfirmed registry applies the expiries that it knows.
     fn check_expiry(&self, positions: &Positions) -> Result<(), String> {
         let administration = &self.truth.administration;
-        let can_be_lost = |known_at: i64| {
+        let can_be_lost = |event: &TrueEvent, known_at: i64| {
+            // The limit "rollback": the pass can be on a disk that is not imported yet.
             let is_open = administration.iter_open_disasters(self.asked_at).next().is_some();
             administration.disasters.iter().any(|disaster| {
-                // An import adds no expiry set beside a hold that the set's history did not know.
-                let has_later_hold = (administration.acts.iter()).any(|act| {
-                    matches!(act.kind, ActKind::Hold { .. }) && !act.is_confirmed_before(disaster.lost_since)
+                // Not a limit, but a rule: a hold prevails over the pass of a history that did not know the hold.
+                let is_held = administration.acts.iter().any(|act| {
+                    matches!(&act.kind, ActKind::Hold { window, .. } if event.time <= window.end() + HOLD_MARGIN_NS)
+                        && !act.is_confirmed_before(disaster.lost_since)
                 });
-                (is_open || has_later_hold)
+                (is_open || is_held)
                     && known_at >= disaster.lost_since
                     && administration.iter_passes().any(|pass| disaster.can_lose(pass))
             })
@@ -138,7 +145,7 @@ impl AnswerCheck<'_> {
             positions[**index].is_some_and(|position| self.listing.events[position].payload.is_some())
                 && **known_at < self.asked_at
                 && self.is_registry_current()
-                && !can_be_lost(**known_at)
+                && !can_be_lost(&self.truth.events[**index], **known_at)
         });
         revived.map_or(Ok(()), |(index, _)| {
             Err(format!("retention: the expired {} has its payload", describe_event(&self.truth.events[*index])))

@@ -112,7 +112,8 @@ impl Administration {
     }
 
     /// Returns whether a request at `asked_at`, about the time from `since` on, can find a confirmed registry without
-    /// `act`: after a rollback that no node could detect yet, or after the end of a gap that the operator has accepted.
+    /// `act`: after a rollback that no node could detect yet (the limit "rollback"), or after the end of a gap that the
+    /// operator has accepted (the limit "accepted gap").
     pub fn can_be_unknown(&self, act: &Act, asked_at: i64, since: i64) -> bool {
         self.iter_open_disasters(asked_at).filter(|disaster| disaster.can_lose(act)).any(|disaster| {
             disaster.accepted_at.is_some_and(|time| time <= since)
@@ -142,7 +143,7 @@ impl Administration {
             let (ActKind::Hold { window, expired_robots }, Some(confirmed_at)) = (&hold.kind, hold.confirmed_at) else {
                 return false;
             };
-            // One of the two acts was made in a history that lacked the other.
+            // The limits "rollback" and "accepted gap": one of the two acts was made in a history that lacked the other.
             let is_unrelated = |pass: &Act| match pass.requested_at < confirmed_at {
                 true => self.can_be_lost(pass, hold.requested_at),
                 false => self.can_be_unknown(hold, pass.requested_at, pass.requested_at),

@@ -163,7 +163,7 @@ impl AnswerCheck<'_> {
         {
             return Err(format!("P2: {name} has a saved fork in the window, and spans={spans:?}"));
         }
-        // Nobody can know what a robot recorded on a branch that it never uploaded.
+        // The limit "rollback": nobody can know what a robot recorded on a branch that it never uploaded.
         let is_knowable = |event: &TrueEvent| {
             self.was_saved(event) || !(self.truth.has_abandoned_history(robot) || self.can_lack_chain(event))
         };

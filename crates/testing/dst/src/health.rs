@@ -22,6 +22,9 @@ pub fn check_health(world: &World, truth: &Truth) -> Result<(), String> {
     }
     let nodes = check_nodes(world)?;
     log_streams(&nodes);
+    if nodes.iter().any(|node| !node.control.get_state().imports.deferred_expiries.is_empty()) {
+        return Err("the expiries of an imported history are still deferred".to_owned());
+    }
     check_third_copies(&nodes, truth)?;
     check_fork_findings(&nodes[0], truth)
 }

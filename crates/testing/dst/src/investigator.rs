@@ -156,7 +156,7 @@ impl std::fmt::Display for InvalidBundle {
 impl std::error::Error for InvalidBundle {}
 
 /// Returns whether `error` is that of a fork of which the log has one branch, and only an abandoned disk can prove it.
-/// Without that branch, no verifier can tell the fork from a rewritten history.
+/// Without that branch, no verifier can tell the fork from a rewritten history: the limit "stranded branch".
 fn is_stranded_fork(error: &ReadError, truth: &Truth, asked_at: i64) -> bool {
     let Some(InvalidBundle(VerifyError::LogMismatch(cause))) = error.downcast_ref() else { return false };
     truth.administration.iter_open_disasters(asked_at).next().is_some()

@@ -116,8 +116,8 @@ impl Truth {
         event.saved_at.is_some() && self.administration.iter_open_disasters(asked_at).next().is_some()
     }
 
-    /// Returns whether the cluster can compare `event` with another at its position. A deleted event has no hash, and a
-    /// revoked key forks nothing.
+    /// Returns whether the cluster can compare `event` with another at its position. A deleted event has no hash (the limit
+    /// "resent copy"). By rule, a revoked key forks nothing, since a thief could otherwise discredit the robot's history.
     pub fn can_show_fork(&self, event: &TrueEvent) -> bool {
         let is_revoked = self.administration.acts.iter().any(|act| {
             matches!(act.kind, ActKind::KeyRevocation { robot, .. } if robot == event.robot)

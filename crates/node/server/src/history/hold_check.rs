@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{HoldSelection, Shard};
-use cbb_evidence::Reason;
-use cbb_format::{NANOSECONDS_PER_SECOND, NodeId};
+use cbb_evidence::{Incomplete, Reason};
+use cbb_format::{NANOSECONDS_PER_SECOND, NodeId, SequenceSet};
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -48,10 +48,26 @@ pub(super) fn register_handler(node: &Arc<Node>) {
         let mut slices = SlicedQuery::new(&node, convert_hold(&node.control.get_state(), &hold));
         while let Some(result) = slices.run_next().await? {
             let spans = result.get_answer().get_summary().incomplete.iter();
-            robots.extend(spans.filter(|span| span.reason == Reason::Expired).map(|span| span.robot.clone()));
+            let expired = spans.filter(|span| span.reason == Reason::Expired || lacks_expired_entries(&node, span));
+            robots.extend(expired.map(|span| span.robot.clone()));
         }
         Ok(robots)
     });
+}
+
+/// Returns whether this replica lacks expired entries that can be in `span`. After a restore, the expiry set can
+/// name entries that are only on a disk which is not imported yet.
+fn lacks_expired_entries(node: &Node, span: &Incomplete) -> bool {
+    let state = node.control.get_state();
+    let is_replica = |id| state.get_robot_shard(id).is_some_and(|shard| shard.replicas.contains(&node.id));
+    let Some(robot) = state.robots.get_by_name(&span.robot).filter(|robot| is_replica(robot.id)) else { return false };
+    let streams = node.store.list_streams(robot.id);
+    robot.chains.iter().any(|chain| {
+        let ranges = streams.iter().filter(|stream| stream.key.chain == chain.id).flat_map(|stream| &stream.ranges);
+        let held = SequenceSet::from_iter(ranges.map(|range| range.sequences));
+        let mut expired = state.expiry_set.get_chain(&chain.id).get_ranges().iter();
+        expired.any(|ranges| ranges.received_before > span.from && !ranges.sequences.subtract(&held).is_empty())
+    })
 }
 
 /// Returns the robots of the committed `hold` that any replica calls expired. It fails unless a majority of

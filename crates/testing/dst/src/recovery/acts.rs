@@ -233,7 +233,8 @@ impl Driver<'_> {
         self.probe_token().await
     }
 
-    /// Uses a revoked token at one node. The node may accept it only if it reaches no node that knows the revocation.
+    /// Uses a revoked token at one node. The node may accept it only if it reaches no node that knows the revocation,
+    /// which is the limit "stale node".
     async fn probe_token(&mut self) -> Option<()> {
         let acts = self.lock_truth().administration.acts.clone();
         let revocations = acts.iter().filter(|act| act.confirmed_at.is_some()).filter_map(|act| match &act.kind {

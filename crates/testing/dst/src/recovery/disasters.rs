@@ -185,7 +185,7 @@ impl Driver<'_> {
         Some(())
     }
 
-    async fn take_backup(&mut self) -> Option<bytes::Bytes> {
+    pub async fn take_backup(&mut self) -> Option<bytes::Bytes> {
         let (client, request) = (self.choose_client(), Request::get(BACKUP_PATH));
         let backup = self.run_load_during(REQUEST_TIMEOUT, client.fetch_bytes(&request)).await?.ok()?;
         self.count("backups");
@@ -227,7 +227,7 @@ impl Driver<'_> {
     }
 
     /// Restores `backup`. The machines of `replaced_nodes` are new, and `late_nodes` stay off.
-    async fn restore_cluster(
+    pub async fn restore_cluster(
         &mut self,
         backup: &[u8],
         backup_time: i64,

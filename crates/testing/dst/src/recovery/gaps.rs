@@ -52,6 +52,7 @@ impl Driver<'_> {
     }
 
     /// Returns whether `act` was lost in an undetectable rollback, and no robot that still runs is known to have seen it.
+    /// That is the limit "rollback".
     fn is_unobserved(&self, act: &Act) -> bool {
         let truth = self.lock_truth();
         let administration = &truth.administration;

@@ -6,6 +6,7 @@ use cbb_format::{FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, StoredRecor
 
 use super::driver::{Driver, RetentionRule};
 use super::finish_run;
+use crate::administration::ActKind;
 use crate::fleet::EVENT_TYPES;
 use crate::investigator::{Defect, Question, Route};
 use crate::run::{Outcome, Variant, run_schedule};
@@ -111,6 +112,31 @@ fn entries_that_expired_on_an_imported_disk_are_no_recorder_loss() {
     });
     assert_eq!(outcome.violations, [""; 0]);
     assert!(outcome.counts["events that must stay expired"] > 0);
+}
+
+#[test]
+fn hold_names_the_robots_whose_expired_payloads_are_not_imported_yet() {
+    let outcome = run_with_imports(async |driver| {
+        driver.retention_rule = Some(RetentionRule { event_type: Some(EVENT_TYPES[0]), max_age_seconds: 1 });
+        let window = driver.get_time()..=driver.get_time() + NANOSECONDS_PER_SECOND;
+        driver.run_load(Duration::from_secs(6)).await;
+        driver.apply_retention().await.unwrap();
+        driver.run_load(Duration::from_secs(1)).await;
+        let (backup_time, backup) = (driver.get_time(), driver.take_backup().await.unwrap());
+        let nodes = Vec::from_iter(0..driver.simulation.world.servers.len());
+        driver.restore_cluster(&backup, backup_time, &nodes, &[]).await;
+        let create_hold = async |driver: &mut Driver<'_>| {
+            let name = format!("case-{}", driver.get_time());
+            driver.hold_window(window.clone(), name).await.ok_or("no hold was created".to_owned())
+        };
+        driver.run_load_until(create_hold).await;
+        let kind = driver.lock_truth().administration.acts.last().unwrap().kind.clone();
+        assert!(
+            matches!(&kind, ActKind::Hold { expired_robots, .. } if expired_robots.contains("robot-0")),
+            "{kind:?}"
+        );
+    });
+    assert_eq!(outcome.violations, [""; 0]);
 }
 
 /// A rolled-back cluster can split a shard, and give its recorder robot the id that a robot has in the restored state.
