@@ -101,7 +101,7 @@ impl AnswerCheck<'_> {
         for (event, is_marked) in listed {
             // An enrolment revokes the keys of the robot's other directories.
             let mut revocations = administration.acts.iter().filter(|act| match act.kind {
-                ActKind::KeyRevocation { robot, .. } => robot == event.robot,
+                ActKind::KeyRevocation { .. } => administration.revokes_robot(act, event.robot),
                 ActKind::Enrollment { robot, chain, .. } => robot == event.robot && chain != event.token.chain,
                 _ => false,
             });

@@ -126,7 +126,14 @@ impl Administration {
     }
 
     pub fn is_revoked(&self, robot: usize) -> bool {
-        self.acts.iter().any(|act| matches!(act.kind, ActKind::KeyRevocation { robot: it, .. } if it == robot))
+        self.acts.iter().any(|act| self.revokes_robot(act, robot))
+    }
+
+    /// Returns whether `act` revokes a key of `robot`. After a rollback, two robots can have been enrolled with one key.
+    pub fn revokes_robot(&self, act: &Act, robot: usize) -> bool {
+        let ActKind::KeyRevocation { robot: revoked_robot, key: revoked_key, .. } = act.kind else { return false };
+        let has_key = |act: &Act| matches!(act.kind, ActKind::Enrollment { key, .. } if key == revoked_key);
+        revoked_robot == robot || self.iter_enrollments(robot).any(has_key)
     }
 
     pub fn iter_enrollments(&self, robot: usize) -> impl Iterator<Item = &Act> + Clone {

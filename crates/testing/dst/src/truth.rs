@@ -7,7 +7,7 @@ use std::sync::Arc;
 use cbb_format::{ChainId, ChainRange, Hash, NANOSECONDS_PER_SECOND, Token};
 use parking_lot::Mutex;
 
-use crate::administration::{ActKind, Administration};
+use crate::administration::Administration;
 use crate::site::Location;
 
 /// The true time at which each run starts.
@@ -120,7 +120,7 @@ impl Truth {
     /// "resent copy"). By rule, a revoked key forks nothing, since a thief could otherwise discredit the robot's history.
     pub fn can_show_fork(&self, event: &TrueEvent) -> bool {
         let is_revoked = self.administration.acts.iter().any(|act| {
-            matches!(act.kind, ActKind::KeyRevocation { robot, .. } if robot == event.robot)
+            self.administration.revokes_robot(act, event.robot)
                 && event.saved_at > Some(act.requested_at - CLUSTER_TIME_ERROR_NS)
         });
         event.saved_at.is_some() && !self.can_lack_header(event) && !is_revoked
