@@ -49,11 +49,56 @@ Nearly all need a robot that boots from an old image, which no test of a single 
   both verifiers, and would not help the bundles of earlier verifiers. My first guess was the revocation in those seeds; it only ended the branch.
 - With five voters, two rolled-back disks can lose a commit unnoticed. The limit had been stated for most voters.
 
+## Spans that outlasted the imports
+
+A sweep of the recovery seeds up to about 7,100 on e5f1f1b5 had 45 failures in about 1,780 seeds.
+
+| Failure | Seeds | Cause |
+|---|---|---|
+| `recorder_loss` after every import | 22 | See below |
+| A false or a missing `after_revocation` mark | 15 | Marks by receipt and by sequence |
+| A stranded event with another reason | 2 | They pass on replay since the changes to pending imports; not traced |
+| An export that the witness never confirms; an expired payload | 3 | [Open recovery seeds](open-recovery-seeds.md) |
+| A robot that is neither covered nor named | 2 | An error of the check: an import retires a robot whose key was reused |
+| `replicas_unavailable` for ever | 1 | A recorder chain under a robot's id |
+
+**`recorder_loss`.** A finding is permanent, and gave its reason to every hole of the trunk that overlapped it. That hole was the open end of a fork's shorter
+branch, or entries that had returned under a revoked key, or entries that had expired on the imported disk, since an import sends no tombstone.
+A robot's record now attests `returned_ranges`, which each query computes from the replicas' ranges and the expiry set.
+
+| Option | Outcome |
+|---|---|
+| Remove the returned ranges from the defects | A verifier requires every defect of the logged roster |
+| Trust the note that an import adds to the finding | Entries also return without an import, and can be lost again |
+| Call a sequence returned if any branch has it | An old image would hide a real loss. The replicas therefore check by hash that each range after a loss has its predecessor |
+| Import the tombstones | A tombstone has no seal, and a removed node is not trusted |
+
+A loss at the end of a branch has no later range to check. If another branch has its sequences, the span is only `fork`.
+
+**`replicas_unavailable`.** A rolled-back cluster split a shard, and gave its recorder robot the id that a robot has in the archived state. After the restore, that robot had a stream
+of an unregistered chain, which a query takes for a chain that awaits a Raft majority. The query now reads one record of such a chain, and ignores a recorder's. A separate range
+of ids for recorder robots was rejected, because replaying an earlier Raft log must give the same ids. My first guess was a pending import.
+
+**A hold after a restore** named no expired robot while the expired entries were only on disks that were not imported. It now compares the expiry set with the replica's ranges.
+
+## The excuses of the checks
+
+| Excuse | Verdict |
+|---|---|
+| `recorder_loss` of a revoked robot | A bug. Fixed, and the excuse is removed |
+| Any lost expiry beside a later hold | A bug, fixed by deferred expiries. The excuse now ends 7 s after the hold's window |
+| An undetected rollback, an act that nobody saw, a robot that was rolled back too | The limit "rollback" |
+| A node with an unconfirmed registry, or without an informed peer | The limit "stale node" |
+| A mark after a resend or a hand-off | The limit "late copy" |
+| A window after an accepted gap; a logged branch on a disk that is not imported | The limits "accepted gap" and "stranded branch", which the fault model lacked |
+| A revoked key forks nothing; its open end stands for its deleted entries | Rules of the product, which stay |
+
 ## Errors of my checks
 
 - An event does not expire at its own age, but with its block, up to `max_log_age_ms` later. One without a confirmed receipt ages from the first pass.
 - Entries of a revoked key fork nothing.
 - Two equal requests competed for one audit entry, and the one in an unverified period took it.
+- A revocation was matched by robot. After a rollback, two robots can have one key.
 - A removed node still lists itself as a member.
 - `UnhandledPanic::ShutdownRuntime` aborted the whole process with a second panic in a destructor. A panic hook now records the panic for its seed.
 
