@@ -74,3 +74,21 @@ the verifier names the robots. A change may reach back 10 s, since its time is t
 
 `crates/node/witness/tests/first_version` logs the published vectors again with a real witness. `plain_key_of_the_same_witness_accepts_the_forgeries` shows that only the
 statements reject them. `transparency/leaf_reading.rs` has the upgrade, a restore and late seals on a cluster.
+
+## Independent check
+
+A model that wrote none of this ran three nodes, agents and `cbb witness serve` as processes. It recorded each event's request and response times, and gave
+each export, of the site and mostly also of one zone, to both verifiers.
+
+| Case | Result |
+|---|---|
+| Uploads 70 s late; the witness down for 70 s, with a node's restart | Verified, with `late_witness` |
+| Ten kills of a node and of the witness while robots record | 20 of 20 verified, with no report and no finding |
+| A reported fork: hot, archived and restored | 38 of 38 verified |
+| Retention of a type and of all entries, and then a restore | 32 of 32 verified. No pass ended inside a leaf |
+| A restore, after which a copy of the spool uploads the same entries | Verified as `first` |
+| A restore, after which a clone uploads other entries for the same window | Both verifiers rejected all three exports, and the log continued |
+| The directory of a witness of 0.1.0, upgraded as the manual says | Verified with both trust roots |
+| A restore while robots run | [Failed](restore-cut-a-first-leaf.md), and is fixed |
+
+Several witnesses, deleted blocks and a log of over 1,024 entries were not tried.

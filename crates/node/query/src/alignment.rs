@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_evidence::{DecodedRobot, EvidenceError, FirstLeafEnds, LogRange};
+use cbb_evidence::{DecodedRobot, DefectRecord, EvidenceError, FirstLeafEnds, LogRange};
 use cbb_expiry::Verdict;
 use cbb_format::{ChainId, RobotId, SequenceSet, StreamKey, Summary};
 use cbb_merkle::{LogProofs, RangeLeaf};
@@ -89,6 +89,37 @@ async fn align_evidence(
     }
     session.timer.end_phase("align");
     Ok(proofs)
+}
+
+/// Removes the entries that the bundle must not have: those of other sites, and those that a required witness cannot
+/// confirm because the end of their first leaf is lost. Returns the removed ranges.
+pub(crate) async fn omit_entries(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<Vec<DefectRecord>, QueryError> {
+    let (session, mut removed) = (loader.session, loader.omit_other_sites(proofs).await?);
+    let policy = session.state.transparency.settings.build_policy();
+    let mut first_leaves = BTreeMap::<RobotId, Vec<_>>::new();
+    for first in proofs.iter_first_leaves().filter(|_| policy.count_required_readers() > 0) {
+        if let Some(robot) = session.state.robots.get_by_chain(&ChainId(first.leaf.chain)) {
+            first_leaves.entry(robot.id).or_default().push(first);
+        }
+    }
+    if first_leaves.is_empty() || !loader.header.path.is_empty() {
+        return Ok(removed);
+    }
+    let (header, mut leaves) = (loader.header.clone(), group_leaves(session, proofs));
+    let mut jobs = Vec::from_iter(first_leaves.into_iter().filter_map(|(id, first_leaves)| {
+        let ranges = loader.robots.get(&id)?.list_cut_entries(&header, &first_leaves);
+        let leaves = leaves.remove(&id).filter(|_| !ranges.is_empty())?;
+        Some((id, loader.robots.remove(&id)?, leaves, ranges))
+    }));
+    let omit = move || {
+        for (_, robot, leaves, ranges) in &mut jobs {
+            removed.extend(robot.omit_cut_entries(&header, leaves, ranges)?);
+        }
+        Ok::<_, EvidenceError>((jobs, removed))
+    };
+    let (jobs, removed) = session.platform.run_blocking(WorkClass::Query, omit).await?;
+    loader.robots.extend(jobs.into_iter().map(|(id, robot, ..)| (id, robot)));
+    Ok(removed)
 }
 
 fn list_loaded_runs(loader: &Loader<'_>) -> Vec<RangeRequest> {

@@ -11,7 +11,7 @@ use cbb_transparency::{COSIGNATURE_TIMEOUT, Transparency};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use crate::alignment::prove_evidence;
+use crate::alignment::{omit_entries, prove_evidence};
 use crate::context::confirm_new_targets;
 use crate::early_proofs::EarlyProofs;
 use crate::loader::Loader;
@@ -249,12 +249,12 @@ async fn finish_export(
         confirm_new_targets(&mut loader).await?;
         proofs = prove_evidence(&mut loader, log, None, timeout.saturating_sub(started_at.elapsed())).await?;
     }
-    let removed = loader.omit_other_sites(&proofs).await?;
+    let removed = omit_entries(&mut loader, &proofs).await?;
     loader.forget_targets(&removed);
     // The order or a status can need a removed target, whose run may then have to be removed again.
     if !removed.is_empty() && confirm_new_targets(&mut loader).await? {
         proofs = prove_evidence(&mut loader, log, None, timeout.saturating_sub(started_at.elapsed())).await?;
-        loader.omit_other_sites(&proofs).await?;
+        omit_entries(&mut loader, &proofs).await?;
     }
     proofs.merge(seal_proofs.proofs);
     session.timer.end_phase("seals");

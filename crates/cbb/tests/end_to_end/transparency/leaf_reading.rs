@@ -64,6 +64,54 @@ async fn export_after_a_restore_names_the_robot_that_only_the_witness_remembers(
     assert_eq!(document["event_count"], 1);
 }
 
+#[tokio::test]
+async fn covered_windows_verify_after_a_restore_that_lost_the_end_of_a_first_leaf() {
+    let cluster = TestCluster::start_with(3, "[archive]\ndirectory = '../..'\n").await;
+    let mut witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    let earlier_selection = record_event(&cluster, "cart").await;
+    record_event(&cluster, "cart").await;
+    export_until(&cluster, &earlier_selection, "first.cbb", "witnessed_before").await;
+    cluster.run("archive run --all").await.assert_success();
+    cluster.run("backup --output backup").await.assert_success();
+    // The boot is uploaded as one segment, and so gets one leaf. Only the image keeps the start of that leaf.
+    let (start, mut agent) = (Timestamp::now(), RunningAgent::start(&cluster, "cart", "--offline"));
+    agent.send_request(json!({"type": "kept"})).await;
+    agent.send_request(json!({"command": "flush"})).await;
+    crate::robot_faults::copy_directory(&cluster.get_path("cart"), &cluster.get_path("image"));
+    agent.send_request(json!({"type": "lost"})).await;
+    agent.finish().await;
+    record_event(&cluster, "cart").await;
+    export_until(&cluster, &select_since(start), "whole.cbb", "witnessed_before").await;
+    witness.kill().await.unwrap();
+    for index in 0..3 {
+        destroy_node(&cluster, index).await;
+    }
+    restore_cluster(&cluster).await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    cluster.run("robot salvage image").await.assert_success();
+
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    let later_selection = wait_until("a window after the loss is covered", async || {
+        let start = Timestamp::now();
+        agent.save_event(json!({"type": "brake"})).await;
+        let selection = format!("--site plant --from {start} --to {}", Timestamp::now());
+        let answer = wait_until("a watermark has passed the window", async || {
+            let answer = run_query(&cluster, &selection).await;
+            (!list_field(&answer["incomplete"], "reason").contains(&"not_sealed")).then_some(answer)
+        });
+        let is_covered = answer.await["covered"] == json!(["cart"]);
+        (is_covered && list_finding_kinds(&cluster).await.contains(&"recorder_loss".to_owned())).then_some(selection)
+    })
+    .await;
+    for selection in [earlier_selection, later_selection] {
+        let answer = run_query(&cluster, &selection).await;
+        let document = export_until(&cluster, &selection, "restored.cbb", "witnessed_before").await;
+        assert_eq!(document["covered"], json!(["cart"]), "{document}");
+        assert_eq!(document["event_count"], answer["event_count"], "{document}");
+    }
+}
+
 /// The witness's clock is ten minutes ahead, so it sees every seal as late as after an outage.
 #[tokio::test]
 async fn robot_that_was_elsewhere_has_its_entries_exported_if_its_seals_are_late() {

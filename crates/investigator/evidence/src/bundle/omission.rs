@@ -1,10 +1,10 @@
 //! Removes entries from a robot's evidence for a bundle, so that each remaining run still ends where the log proves it.
 
 use cbb_format::{FormatError, Header, SequenceRange, SequenceSet, StreamClass, Timestamp};
-use cbb_merkle::RangeLeaf;
+use cbb_merkle::{FirstLeaf, RangeLeaf};
 
 use super::log_alignment::iter_covering_leaves;
-use super::log_junction::is_other_seal_logged;
+use super::log_junction::{get_class_code, is_other_seal_logged};
 use super::rebatch::{collect_sequences, slice_segment};
 use crate::chain::Branch;
 use crate::segment::LoadedSegment;
@@ -23,10 +23,6 @@ impl DecodedRobot {
         ranges: Vec<LogRange>,
         has_expired: impl Fn(&LogRange, &Header, Timestamp) -> bool,
     ) -> Result<Vec<LogRange>, EvidenceError> {
-        let contains = |range: &LogRange, branch: &Branch, index: usize| {
-            (range.chain, range.class) == (branch.chain, branch.class)
-                && range.sequences.contains(branch.entries[index].sequence)
-        };
         let is_expired = |range: &LogRange, branch: &Branch, index: usize| {
             let location = branch.locations[index];
             let (entry, receipts) = (self.get_entry(location), &self.segments[location.segment as usize].receipts);
@@ -48,6 +44,37 @@ impl DecodedRobot {
             *self = self.omit_entries(header, leaves, &flags, defects)?;
         }
         Ok(kept)
+    }
+
+    /// Returns the entries that keep the bundle of a covered robot from verifying, because their run ends before their
+    /// first leaf does. For example, a restore has kept entries 70 and 71 of the leaf over 70 to 72.
+    pub fn list_cut_entries(&self, header: &EvidenceHeader, first_leaves: &[&FirstLeaf]) -> Vec<LogRange> {
+        let runs = if self.is_incomplete() { Vec::new() } else { self.list_runs(header) };
+        let list_in_run = |run: LogRange| {
+            let cut_leaves = first_leaves.iter().filter(move |FirstLeaf { leaf, .. }| {
+                (leaf.chain, leaf.class) == (run.chain.0, get_class_code(run.class))
+                    && leaf.last_sequence > run.sequences.last
+            });
+            cut_leaves.flat_map(|first| &first.ranges).filter_map(move |range| {
+                let sequences = run.sequences.intersect(&SequenceRange::new(range.first, range.last))?;
+                Some(LogRange { sequences, ..run })
+            })
+        };
+        runs.into_iter().flat_map(list_in_run).collect()
+    }
+
+    /// Removes the entries of `ranges`, which widens the hole after them. Returns the removed ranges.
+    pub fn omit_cut_entries(
+        &mut self,
+        header: &EvidenceHeader,
+        leaves: &[RangeLeaf],
+        ranges: &[LogRange],
+    ) -> Result<Vec<DefectRecord>, EvidenceError> {
+        let flags =
+            self.flag_omissions(leaves, |branch, index| ranges.iter().any(|range| contains(range, branch, index)));
+        let removed = self.list_omission_defects(&flags, Reason::RecorderLoss);
+        *self = self.omit_entries(header, leaves, &flags, Vec::new())?;
+        Ok(removed)
     }
 
     /// Flags each entry that satisfies `must_omit`, and its predecessors back to one with which a run can end.
@@ -120,6 +147,11 @@ impl DecodedRobot {
         reduced.align_receipts(header, leaves)?;
         Ok(reduced)
     }
+}
+
+fn contains(range: &LogRange, branch: &Branch, index: usize) -> bool {
+    (range.chain, range.class) == (branch.chain, branch.class)
+        && range.sequences.contains(branch.entries[index].sequence)
 }
 
 /// Returns the entries of `loaded` among `sequences`, up to their last seal. An overlapping segment has any later ones.
