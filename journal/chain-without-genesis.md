@@ -45,3 +45,6 @@ The tests are `salvage_saves_a_claimed_chain_without_its_genesis_entry` and `rob
 
 An overruled claim stays in the store under the liar's id. Queries skipped that stream. Searches did not, and called the liar `replicas_unavailable`; we did not reproduce a false count. A scan now reads only the chains
 that the coordinator's registry has for a robot. `genesis_entry_takes_a_chain_from_the_robot_that_claimed_it` tests that.
+
+**Independent check.** A model that wrote none of this added `export_of_both_claimants_verifies_with_a_witness_that_reads_the_leaves`, in which the witness reads the false claim first.
+With and without the genesis entry, the bundle had the query's two events, and both verifiers accepted it. The check found nothing. It did not compare the intervals with true times.

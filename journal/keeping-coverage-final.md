@@ -42,3 +42,10 @@ synced file at each registration. If both are damaged, a missing relay named `so
 
 Within `max_age_ms` nothing can be covered falsely: the watermark that would cover the event follows its declaration. Behind the watermark it could, after a power cut at the response, which a test now shows.
 The agent therefore syncs only retractions, once for each chunk of input. A source that keeps its bound never waits for that.
+
+## Review of the replaced tests
+
+A model that wrote none of this compared them with their predecessors. The tests of damaged sources, of the zone with a full spool, of a closed input and of a retraction before a crash are at least as strict.
+The test of Node.js had replaced the expected failure for any other parent, which remains a bug, so that is `known_issue_span_before_a_new_socket_pair_of_another_parent_is_covered` now.
+`known_issue_missing_relay_is_noticed_after_both_copies_of_the_sources_are_deleted` is new. The robot cannot rely on its last source list there, because the spool discards saved segments.
+The cluster has that list, and could compare it with the next boot's first one. That needs a rule in both verifiers, and is not built.

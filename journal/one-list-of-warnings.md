@@ -25,3 +25,7 @@ items of 64 characters, which keeps that header small.
 Polling the findings would cost less, but would miss a lost quorum and an expiry. A download is a new evaluation, so the dialog shows the verdict
 from that response's headers. The mark of a pending citation was 18 px left of its marker, and markers are moved to 19 px apart, so it was exactly on the
 neighbour. It is now below or above its own marker. The first attempt was covered by the event's label, which only a screenshot showed.
+
+**Independent check.** A model that wrote none of this asked a running cluster six questions: a complete window, an unknown type, a window before any robot, an unsealed robot, a crashed one, and a
+cluster with one node of three. `query` in four formats, `export`, `verify`, Python's query and verification, and the report had the same warnings, and `--require-complete` agreed with `is_complete`.
+A search and a count had the same exit status, with two differences in their lists: neither has `no_robots`, and a count without a quorum lacks `fork_absence_unconfirmed`. Those remain. The page was not tried.

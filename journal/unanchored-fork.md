@@ -37,3 +37,10 @@ The cost is the one for which it was undone: an old copy of an honest spool give
 seal, because a conflict with the original's start is the only proof of the fork. We expected its system entries to keep a false interval, and wrote an expected-failure test, but they had true ones there. No other history was tried.
 
 **Test.** `image_from_before_the_backlog_is_not_dated_by_later_live_entries`, `image_of_a_running_agent_is_not_dated_by_later_live_entries` and `uploads_the_start_of_each_boot_ahead_of_a_slow_backlog`.
+
+## Independent check of salvage
+
+A model that wrote none of this salvaged two spools on real processes, with a witness that reads the leaves, while the cluster had later live entries
+after a hole. One was of a robot that had booted from an old image: 32 entries were saved as `unsealed`, and the fork was reported. The other was an old copy of the true spool, which kept its
+seals. After the salvage of the original, all 236 and 186 events were listed. Each interval overlapped the time between its request and its response, and all 20 exports verified in both
+verifiers. The check found nothing. It did not reset the monotonic clock.

@@ -154,6 +154,21 @@ async fn names_the_span_of_a_line_in_a_new_socket_pair_that_is_older_than_the_ag
 }
 
 #[tokio::test]
+#[should_panic(expected = "the line dates from the start of the parent")]
+async fn known_issue_span_before_a_new_socket_pair_of_another_parent_is_covered() {
+    let cluster = start_cluster_with_cart().await;
+    let time = Timestamp::now();
+    tokio::time::sleep(4 * MAX_EVENT_DELAY).await;
+    let (reader, mut writer) = UnixStream::pair().unwrap();
+    writer.write_all(b"{\"type\": \"stop\"}\n").unwrap();
+    drop(writer);
+    let mut command = cluster.build_command("agent --stdio --robot-dir cart".split(' '));
+    assert!(command.stdin(std::os::fd::OwnedFd::from(reader)).output().await.unwrap().status.success());
+    let reasons = list_reasons_at(&cluster, time, "").await;
+    assert!(!reasons.contains("overflow"), "the line dates from the start of the parent");
+}
+
+#[tokio::test]
 async fn dates_a_line_from_node_js_after_the_start_of_the_child_that_its_socket_was_made_for() {
     // Each script prints the time of the write, which is 2 s after the start of Node.js or before that of the agent.
     let own_socket = "setTimeout(() => { console.log(new Date().toISOString()); \

@@ -9,6 +9,7 @@ use super::raw_robot::RawRobot;
 use crate::harness::{TestCluster, list_field, wait_until};
 use crate::operations::backup::{destroy_node, restore_cluster};
 use crate::robot_session::{enroll_robot, list_finding_kinds, run_agent};
+use crate::transparency::{export_until, start_witness};
 
 const ROTATE: &str = "rotate_key";
 const SELECTION: &str = "--site plant --from 2000-01-01T00:00:00Z --to 2100-01-01T00:00:00Z --robot cart";
@@ -145,6 +146,29 @@ async fn robot_uploads_a_claimed_chain_without_its_genesis_entry() {
     let selection = SELECTION.replace(" --robot cart", "");
     cluster.run(&format!("export {selection} --output both.cbb")).await.assert_success();
     cluster.run("verify both.cbb --trust-root cluster/trust-root.json").await.assert_success();
+}
+
+#[tokio::test]
+async fn export_of_both_claimants_verifies_with_a_witness_that_reads_the_leaves() {
+    for has_genesis_entry in [false, true] {
+        let cluster = start_cluster(3).await;
+        let _witness = start_witness(&cluster, "insurer").await;
+        wipe_spool(&cluster);
+        if has_genesis_entry {
+            run_boot(&cluster, "--offline", &["offline"]).await;
+        } else {
+            lose_boot(&cluster, &[], &["offline"]).await;
+        }
+        claim_chain(&cluster).await;
+        // The witness reads the claim first.
+        export_until(&cluster, &SELECTION.replace("cart", "intruder"), "claim.cbb", "witnessed_before").await;
+        cluster.run("robot salvage cart").await;
+        run_boot(&cluster, "", &["online"]).await;
+        let selection = SELECTION.replace(" --robot cart", "");
+        let document = export_until(&cluster, &selection, "both.cbb", "witnessed_before").await;
+        let answer = cluster.run(&format!("query {selection} --format json")).await.parse_json();
+        assert_eq!(document["event_count"], answer["event_count"]);
+    }
 }
 
 /// The stores then hold records whose chain and keys no registry has, as earlier releases left them.

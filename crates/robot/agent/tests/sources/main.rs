@@ -264,6 +264,21 @@ async fn missing_relay_is_noticed_after_a_copy_of_the_sources_is_deleted_or_dama
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the missing relay goes unnoticed")]
+async fn known_issue_missing_relay_is_noticed_after_both_copies_of_the_sources_are_deleted() {
+    let mut machine = Machine::start();
+    let mut relay = machine.connect_client("can", SourceRole::Relay);
+    advance_relay(&mut machine, &mut relay, None).await;
+    machine.stop_agent().await;
+    for name in ["sources.json", "spool/sources.copy"] {
+        machine.disk.remove_file(&Path::new(DIRECTORY).join(name)).unwrap();
+    }
+    machine.start_agent();
+    machine.run_for(6 * SECOND, &mut []).await;
+    assert_ne!(machine.measure_coverage(&mut []).await, Coverage::Covered, "the missing relay goes unnoticed");
+}
+
+#[tokio::test(start_paused = true)]
 async fn robot_without_a_readable_copy_of_its_sources_is_incomplete_until_an_operator_confirms_them() {
     let (mut machine, client) = start_with_producer().await;
     machine.stop_agent().await;
