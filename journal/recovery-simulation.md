@@ -81,6 +81,15 @@ of ids for recorder robots was rejected, because replaying an earlier Raft log m
 
 **A hold after a restore** named no expired robot while the expired entries were only on disks that were not imported. It now compares the expiry set with the replica's ranges.
 
+## The last sweep
+
+**The run of seeds 0 to 9,999 is not complete.** It ran for 21 minutes on a fully loaded machine, on fc696fe8 with the change of 88230dad.
+The 740 seeds 0 to 639, 660 to 739 and 760 to 779 ended, 185 of them recovery seeds, and none failed. On that build, 14 of 15 seeds that had failed on earlier
+builds passed; seeds shift between builds, so that is weak evidence. Seed 3539 lacked an `after_revocation` mark, and the build was without the marks by branch of d03f4c86.
+
+Extended seed 21 was reported to hang. On e5f1f1b5 it ends after 9 s of CPU, and the extended seeds 0 to 39 pass. The cause is unknown. One candidate is in the simulator,
+and was only read: a blocking job starts only while the runtime is idle, so dropping the runtime after a panic of the schedule can wait for such a job for ever.
+
 ## The excuses of the checks
 
 | Excuse | Verdict |
