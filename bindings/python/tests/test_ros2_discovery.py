@@ -148,9 +148,8 @@ def test_publisher_that_ends_between_two_polls_is_declared(
 
 def test_listed_publishers_of_each_offer_cause_no_loss(node: Any) -> None:
     report_loss, discovery = mock.Mock(), DiscoveryState(read_time(), read_time())
-    context = NodeContext(
-        node, mock.Mock(), mock.Mock(), discovery, WallClockHistory(), mock.Mock(), report_loss
-    )
+    unused, wall_clock = mock.Mock(), WallClockHistory()
+    context = NodeContext(node, unused, unused, discovery, wall_clock, b"", 0, unused, report_loss)
     reader = TopicReader(context, "/stop", "std_msgs/msg/String", TopicOptions())
     # A silent publisher's start is declared for another reason.
     with mock.patch.object(ContinuityChecker, "update_publishers"):

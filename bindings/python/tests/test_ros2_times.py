@@ -1,5 +1,7 @@
 """An event's interval contains its message's source timestamp."""
 
+import math
+import subprocess
 import sys
 import time
 from datetime import UTC, datetime, timedelta
@@ -10,6 +12,7 @@ import pytest
 from conftest import Fleet, pause_process, stop_process, wait_until
 from ros2_support import (
     LATCHED,
+    LATCHING_NODE,
     list_texts,
     list_texts_in_force,
     query_instant,
@@ -23,6 +26,7 @@ import cbb
 from cbb.ros2 import TopicRecorder
 from cbb.ros2.clock import WallClockHistory
 from cbb.ros2.continuity import ContinuityChecker, DiscoveryState
+from cbb.ros2.publishers import find_local_publisher_id, is_same_host, list_publishers
 
 
 def find_event(fleet: Fleet, text: str, index: int = 0) -> dict[str, Any]:
@@ -63,6 +67,7 @@ def test_wait_before_the_node_is_in_the_interval(
     result = query_instant(fleet, node, bounds[1])
     assert "pressed" in list_texts(result.to_arrow().to_pylist())
     assert result.incomplete or pause_seconds < 0.5
+    assert all(span["sources"] == ["ros2"] for span in result.incomplete)
     assert "watermark_violation" not in {finding["kind"] for finding in result.findings}
     wait_for_coverage(fleet, node)
 
@@ -108,22 +113,74 @@ def test_queued_messages_are_dated_back_in_order(fleet: Fleet, node: Any) -> Non
 
 
 @pytest.mark.parametrize(
-    ("source_time", "is_latched", "expected"),
+    ("source_time", "is_latched", "max_clock_error", "expected"),
     [
-        (99.6, False, (99.6, 100, False)),
-        (40, True, (40, 100, False)),
-        (160, False, (100, 100, False)),
-        (None, False, (100, 100, False)),
-        (-1e9, False, (10, 100, False)),
-        (5, True, (100, 100, True)),
+        pytest.param(99.6, False, None, (99.6, 100, False, False), id="short-wait"),
+        pytest.param(99, False, None, (99, 100, False, False), id="wait-on-one-host"),
+        pytest.param(40, True, None, (40, 100, False, False), id="long-wait"),
+        pytest.param(160, False, 2, (100, 100, False, False), id="clock-ahead"),
+        pytest.param(99.7, False, 2, (99.7, 100, False, False), id="clock-slightly-behind"),
+        pytest.param(97.5, False, 2, (100, 100, False, False), id="clock-within-bound"),
+        pytest.param(97.4, False, 2, (97.4, 100, False, True), id="clock-beyond-bound"),
+        pytest.param(-1e9, False, 2, (10, 100, False, True), id="clock-in-1970"),
+        pytest.param(-1e9, True, math.inf, (100, 100, False, False), id="no-bound"),
+        pytest.param(5, True, None, (100, 100, True, False), id="history"),
     ],
-    ids=["short-wait", "long-wait", "clock-ahead", "unsynchronized", "clock-in-1970", "history"],
 )
 def test_source_timestamp_only_widens_an_interval(
-    source_time: float | None, is_latched: bool, expected: tuple[float, float, bool]
+    source_time: float, is_latched: bool, max_clock_error: float | None, expected: tuple[Any, ...]
 ) -> None:
     checker = ContinuityChecker(mock.Mock(), DiscoveryState(start_time=10, poll_time=100))
-    assert checker.check_message(b"publisher", 1, source_time, (100, 100), is_latched) == expected
+    timing = checker.check_message(b"id", 1, source_time, (100, 100), is_latched, max_clock_error)
+    assert timing == expected
+
+
+@pytest.mark.parametrize(
+    ("transits", "expected"),
+    [
+        ([0, 0.3, 0, 0.4, 0], []),
+        ([2, 2.3, 2, 2.4, 2], []),
+        ([0, 6, 5, 0], [1, 2]),
+        ([0, 60, 60, 60, 60, 63], [1, 2, 3, 4, 5]),
+    ],
+    ids=["jitter", "clock-behind", "stall", "lasting-delay"],
+)
+def test_each_message_beyond_the_bound_is_late(transits: list[float], expected: list[int]) -> None:
+    discovery, late_indexes = DiscoveryState(start_time=10, poll_time=100), []
+    checker = ContinuityChecker(mock.Mock(), discovery)
+    for index, transit in enumerate(transits):
+        discovery.poll_time = now = 100 + 10 * index
+        timing = checker.check_message(b"id", index + 1, now - transit, (now, now), False, 2)
+        late_indexes += [index] * (timing.earliest_time < now - 0.5)
+    assert late_indexes == expected
+
+
+@pytest.mark.parametrize("has_polled", [False, True])
+def test_stall_of_the_node_is_no_clock_error(has_polled: bool) -> None:
+    discovery = DiscoveryState(start_time=10, poll_time=98.5)
+    if has_polled:
+        discovery.add_poll(99.99)
+    checker = ContinuityChecker(mock.Mock(), discovery)
+    assert checker.check_message(b"id", 1, 99, (100, 100), False, 2) == (99, 100, False, False)
+    assert checker.check_message(b"id", 2, 97, (100, 100), False, 2) == (98.5, 100, False, False)
+
+
+def test_lost_successor_of_a_tolerated_message_is_declared_from_its_timestamp() -> None:
+    report_loss = mock.Mock()
+    checker = ContinuityChecker(report_loss, DiscoveryState(start_time=10, poll_time=100))
+    for number, source_time in [(1, 98), (3, 100)]:
+        checker.check_message(b"id", number, source_time, (100, 100), False, 2)
+    report_loss.assert_called_once_with(1, 98, "messages were lost")
+
+
+def test_publisher_in_another_process_is_on_the_same_host(fleet: Fleet, node: Any) -> None:
+    fleet.start_process(sys.executable, "-c", LATCHING_NODE, "/host", "text")
+    (publisher_id,) = wait_until("it is discovered", lambda: list_publishers(node, "/host"))
+    local_id = find_local_publisher_id(node)
+    assert is_same_host(publisher_id, local_id)
+    assert not is_same_host(
+        publisher_id[:2] + bytes([local_id[2] ^ 1]) + publisher_id[3:], local_id
+    )
 
 
 @pytest.mark.parametrize(
@@ -150,27 +207,60 @@ def test_timestamp_is_bounded_across_a_change_of_the_wall_clock(
     assert latest - earliest < 0.01
 
 
-CLOCK_BEHIND_NODE = """
+# The node takes each publisher for one of another host. A message's text is the lag of that clock.
+OTHER_HOST_NODE = """
 import sys
-from cbb.ros2 import recorder_node, topic_reader
+from rclpy.serialization import deserialize_message
+from std_msgs.msg import String
+from cbb.ros2 import recorder_node, topic_reader, topic_recorder
+topic_recorder.find_local_publisher_id = lambda node: bytes(16)
 read_sample = topic_reader.TopicReader._read_sample
 def read_shifted_sample(reader, sample):
-    sample.info["source_timestamp"] -= 10**9
+    lag_seconds = float(deserialize_message(sample.payload, String).data)
+    sample.info["source_timestamp"] -= int(lag_seconds * 1e9)
     return read_sample(reader, sample)
 topic_reader.TopicReader._read_sample = read_shifted_sample
 sys.exit(recorder_node.main())
 """
 
 
-def test_unsynchronized_topic_is_dated_by_receipt(fleet: Fleet, node: Any) -> None:
-    publishers = {topic: node.create_publisher(String, topic, 10) for topic in ["/near", "/far"]}
-    options = ("--socket", fleet.start_agent("cart")[1], "--unsynchronized-topic", "/far")
-    fleet.start_process(sys.executable, "-c", CLOCK_BEHIND_NODE, *options, "/near")
-    for topic, publisher in publishers.items():
-        wait_until("it is subscribed", publisher.get_subscription_count)
-        wait_for_coverage(fleet, node)
-        instant = publish_text(publisher, topic)[0]
-        earliest = find_event(fleet, topic)["earliest"]
-        assert (earliest < instant - timedelta(seconds=0.9)) == (topic == "/near")
-    warnings = query_instant(fleet, node, wait_for_coverage(fleet, node)).warnings
-    assert "dated_by_receipt" in {warning["kind"] for warning in warnings}
+@pytest.mark.parametrize(
+    ("options", "lag_seconds", "max_transit_ms"),
+    [
+        ([], 2, 4500),
+        (["--max-clock-error=10"], 10, 20_500),
+        (["--max-clock-error=none"], 1e9, None),
+    ],
+    ids=["default", "other-bound", "no-bound"],
+)
+def test_clock_within_the_bound_is_covered(
+    fleet: Fleet, node: Any, options: list[str], lag_seconds: float, max_transit_ms: int | None
+) -> None:
+    publisher = node.create_publisher(String, "/far", 10)
+    arguments = [f"--socket={fleet.start_agent('cart')[1]}", *options, "--periodic-topic=/far"]
+    fleet.start_process(sys.executable, "-c", OTHER_HOST_NODE, *arguments)
+    node.create_timer(0.1, lambda: publisher.publish(String(data=str(lag_seconds))))
+    spin_until(node, "it is recorded", fleet.list_events)
+    result = query_instant(fleet, node, wait_for_coverage(fleet, node))
+    sources = {source["name"]: source for source in result.summary["sources"][fleet.robots[0]]}
+    assert sources["ros2"]["max_transit_ms"] == max_transit_ms
+    assert "dated_by_receipt" in {warning["kind"] for warning in result.warnings}
+
+
+def test_publisher_beyond_the_bound_is_named(fleet: Fleet, node: Any) -> None:
+    publisher = node.create_publisher(String, "/far", 10)
+    arguments = ("--socket", fleet.start_agent("cart")[1], "/far")
+    recorder = subprocess.Popen(
+        [sys.executable, "-c", OTHER_HOST_NODE, *arguments], stderr=subprocess.PIPE
+    )
+    fleet.processes.append(recorder)
+    wait_until("it is subscribed", publisher.get_subscription_count)
+    wait_for_coverage(fleet, node)
+    for text in ["3", "3.0"]:
+        stamp = publish_text(publisher, text)[1] - timedelta(seconds=3)
+        assert find_event(fleet, text)["earliest"] <= stamp
+    spans = query_instant(fleet, node, stamp).incomplete
+    names = [name for span in spans for name in span["sources"]]
+    assert any(name.startswith("node=/test topic=/far") for name in names)
+    recorder.terminate()
+    assert recorder.communicate()[1].count(b"--max-clock-error") == 1

@@ -292,11 +292,13 @@ def test_bridge_declares_the_span_of_a_delayed_message(
     wait_until_covered(fleet, publisher.send_states)
 
 
-@pytest.mark.parametrize("delay_seconds", [0.3, 6])
-def test_late_pose_is_listed_at_its_timestamp(fleet: Fleet, delay_seconds: float) -> None:
+@pytest.mark.parametrize(("delay_seconds", "options"), [(0.3, ["--max-clock-error=0"]), (6, [])])
+def test_late_pose_is_listed_at_its_timestamp(
+    fleet: Fleet, delay_seconds: float, options: list[str]
+) -> None:
     port = find_free_port()
     start_broker(fleet, port)
-    start_bridge(fleet, port)
+    start_bridge(fleet, port, *options)
     publisher = Publisher(port)
 
     def publish_pose(x: float, instant: datetime) -> None:
@@ -317,17 +319,25 @@ def test_late_pose_is_listed_at_its_timestamp(fleet: Fleet, delay_seconds: float
     assert delay_seconds < 0.5 or "acme/7" in list_lost_names(result)
 
 
-@pytest.mark.parametrize(("max_clock_lag", "max_transit_ms"), [("10", 13_500), ("any", None)])
+@pytest.mark.parametrize(
+    ("options", "lag_seconds", "max_transit_ms"),
+    [
+        ([], 2, 5500),
+        (["--max-clock-error=10"], 10, 21_500),
+        (["--max-clock-error=none"], 1e9, None),
+    ],
+    ids=["default", "other-bound", "no-bound"],
+)
 def test_answer_states_the_transit_that_a_tolerated_clock_can_hide(
-    fleet: Fleet, max_clock_lag: str, max_transit_ms: int | None
+    fleet: Fleet, options: list[str], lag_seconds: float, max_transit_ms: int | None
 ) -> None:
     port = find_free_port()
     start_broker(fleet, port)
-    start_bridge(fleet, port, f"--max-clock-lag={max_clock_lag}")
+    start_bridge(fleet, port, *options)
     publisher = Publisher(port)
 
     def send_state() -> None:
-        timestamp = format_timestamp(datetime.now(UTC) - timedelta(seconds=5))
+        timestamp = format_timestamp(datetime.now(UTC) - timedelta(seconds=lag_seconds))
         publisher.publish_message("7/state", {"timestamp": timestamp})
 
     result = query_instant(fleet, wait_until_covered(fleet, send_state))
@@ -337,6 +347,28 @@ def test_answer_states_the_transit_that_a_tolerated_clock_can_hide(
     publisher.publish_message("7/visualization", {"timestamp": None})
     result = query_instant(fleet, wait_until_covered(fleet, send_state))
     assert result.summary["sources"][fleet.robots[0]][0]["max_transit_ms"] is None
+
+
+def test_vehicle_whose_clock_is_beyond_the_bound_is_named(fleet: Fleet) -> None:
+    port = find_free_port()
+    start_broker(fleet, port)
+    options = [f"--robot-dir={fleet.enroll_robot('bridge')}", "--host=127.0.0.1", f"--port={port}"]
+    bridge = subprocess.Popen(["cbb", "bridge", "vda5050", *options], stderr=subprocess.PIPE)
+    fleet.processes.append(bridge)
+    wait_for_events(fleet, "vda5050.broker", 1)
+    publisher = Publisher(port)
+
+    def send_states() -> None:
+        for vehicle, offset_seconds in [("behind", -3), ("ahead", 60)]:
+            timestamp = format_timestamp(datetime.now(UTC) + timedelta(seconds=offset_seconds))
+            publisher.publish_message(f"{vehicle}/state", {"timestamp": timestamp})
+
+    send_states()
+    result = wait_for_answer(fleet, datetime.now(UTC) + timedelta(seconds=1), send_states)
+    assert "acme/behind" in list_lost_names(result)
+    bridge.terminate()
+    lines = [line for line in bridge.communicate()[1].splitlines() if b"--max-clock-error" in line]
+    assert len(lines) == 2 and b"acme/behind" in lines[0] and b"acme/ahead" in lines[1]
 
 
 def test_bridge_is_incomplete_while_a_vehicles_connection_is_broken(fleet: Fleet) -> None:
@@ -362,7 +394,7 @@ def test_bridge_is_incomplete_while_a_vehicles_connection_is_broken(fleet: Fleet
 
 def restart_process(fleet: Fleet, process: subprocess.Popen[bytes], stop_signal: int) -> None:
     process.send_signal(stop_signal)
-    process.wait()
+    assert process.wait() == (-signal.SIGKILL if stop_signal == signal.SIGKILL else 0)
     assert isinstance(process.args, tuple)
     fleet.start_process(*process.args)
 
@@ -450,30 +482,53 @@ def test_answer_states_that_the_last_message_of_a_sporadic_topic_can_be_lost(fle
     assert query_instant(fleet, instant).summary["findings"] == []
 
 
-def test_states_that_a_congested_broker_drops_are_never_covered(fleet: Fleet) -> None:
-    port, topic, message_count = find_free_port(), b"uagv/v2/acme/healthy/state", 8000
-    start_broker(fleet, port)
+@pytest.mark.parametrize("name", ["state", "visualization"])
+def test_each_message_that_a_congested_broker_drops_is_declared(fleet: Fleet, name: str) -> None:
+    # The burst of 30 MB exceeds the broker's queue and both socket buffers.
+    port, topic, message_count = find_free_port(), f"uagv/v2/acme/healthy/{name}".encode(), 2000
+    start_broker(fleet, port, "max_queued_messages 100\n")
     bridge, publisher = start_bridge(fleet, port), Publisher(port)
 
     def create_packet() -> bytes:
-        payload = publisher.format_message("healthy/state", {"timestamp": None, "burst": True})
-        body = bytes([0, len(topic)]) + topic + payload.encode().ljust(1500)
+        # Without a timestamp, no message is declared for its age.
+        payload = publisher.format_message(f"healthy/{name}", {"timestamp": None, "burst": True})
+        body = bytes([0, len(topic)]) + topic + payload.encode().ljust(15_000)
         return bytes([0x30, len(body) & 127 | 128, len(body) >> 7]) + body
 
     with socket.create_connection(("127.0.0.1", port)) as connection:
         stream = connection.makefile("rb")
         connection.sendall(b"\x10\x0d\0\4MQTT\4\2\0\0\0\1v")
         read_packet(stream)
-        fleet.start = wait_until_covered(fleet, publisher.send_states)
+        wait_until_covered(fleet, publisher.send_states)
         packets = b"".join(create_packet() for _ in range(message_count))
         with pause_process(bridge):
             connection.sendall(packets + b"\xc0\0")  # It ends with a PINGREQ.
             read_packet(stream)
-            fleet.end = datetime.now(UTC)
-    wait_for_answer(fleet, fleet.end, publisher.send_states)
-    recorded_count = sum(b"burst" in event["payload"] for event in fleet.list_events())
-    is_covered = cbb.Client().run_query(fleet.create_selection()).covered
-    assert recorded_count == message_count or not is_covered
+            burst_end = datetime.now(UTC)
+
+    def list_drops() -> list[Message]:
+        publisher.publish_message(f"healthy/{name}", {})
+        publisher.send_states()
+        drops = [event for event in fleet.list_events() if event["type"] == "vda5050.dropped"]
+        return [
+            fields for event in drops if (fields := json.loads(event["payload"]))["topic"] == name
+        ]
+
+    wait_until("the drop is recorded", list_drops)
+    assert "acme/healthy" in list_lost_names(
+        wait_for_answer(fleet, burst_end, publisher.send_states)
+    )
+    wait_until_covered(fleet, publisher.send_states)
+    drops = list_drops()
+    events = [event for event in fleet.list_events() if event["type"] == f"vda5050.{name}"]
+    recorded_ids = {json.loads(event["payload"])["headerId"] for event in events}
+    dropped_ids = {
+        header_id
+        for drop in drops
+        for header_id in range(drop["firstHeaderId"], drop["lastHeaderId"] + 1)
+    }
+    assert dropped_ids == set(range(max(recorded_ids))) - recorded_ids
+    assert max(recorded_ids) >= message_count
 
 
 def read_packet(stream: BinaryIO) -> tuple[int, bytes]:

@@ -53,18 +53,18 @@ struct Vda5050Arguments {
     /// A vehicle whose states must arrive even if the broker delivers nothing else about it; may repeat
     #[arg(long = "vehicle", value_name = "MANUFACTURER/SERIAL_NUMBER")]
     vehicles: Vec<String>,
-    /// How far the senders' clocks may be behind, or `any`; a delay of that length then leaves a span covered
-    #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = parse_clock_lag)]
-    max_clock_lag: ClockLag,
+    /// How far the senders' clocks may differ from true time, or `none`; a delay of that length leaves a span covered
+    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = parse_clock_error)]
+    max_clock_error: ClockError,
 }
 
-/// `None` is any lag.
+/// `None` is no bound.
 #[derive(Clone)]
-struct ClockLag(Option<Duration>);
+struct ClockError(Option<Duration>);
 
-fn parse_clock_lag(text: &str) -> anyhow::Result<ClockLag> {
-    let lag = (text != "any").then(|| parse_seconds(text)).transpose();
-    Ok(ClockLag(lag.context("expected a number of seconds, or `any`")?))
+fn parse_clock_error(text: &str) -> anyhow::Result<ClockError> {
+    let bound = (text != "none").then(|| parse_seconds(text)).transpose();
+    Ok(ClockError(bound.context("expected a number of seconds, or `none`")?))
 }
 
 pub async fn run(arguments: Arguments) -> CommandResult {
@@ -92,7 +92,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
         interfaces: arguments.interfaces,
         vehicles: arguments.vehicles,
         robot_directory: arguments.robot_directory,
-        max_clock_lag: arguments.max_clock_lag.0,
+        max_clock_error: arguments.max_clock_error.0,
     };
     let stop = listen_for_termination()?;
     let (bridge, robot) = Bridge::open(options).map_err(|error| match error {

@@ -20,6 +20,12 @@ FIRST_MESSAGE_TIMEOUT_SECONDS = 1.5
 # A killed or unreachable publisher leaves the graph within this time. Fast DDS takes 20 s.
 LEASE_SECONDS = 30.0
 MAX_PUBLISHER_COUNT = 4096
+# How far the wall clock of another host may differ from the node's, unless the operator states it.
+DEFAULT_MAX_CLOCK_ERROR_SECONDS = 2.0
+# An event whose interval is longer makes that interval incomplete.
+MAX_DELAY_SECONDS = 0.5
+# The longest transit from another host that an event states. The agent needs the rest.
+MAX_STATED_TRANSIT_SECONDS = 0.4
 
 
 class LossHandler(Protocol):
@@ -37,6 +43,22 @@ class DiscoveryState:
     """When the node became a source. It accounts for no earlier message."""
     poll_time: float
     """When the last complete poll of the graph began."""
+    stall_times: tuple[float, float] = (-math.inf, -math.inf)
+    """The last two consecutive polls that were over `MAX_STATED_TRANSIT_SECONDS` apart."""
+
+    def add_poll(self, poll_time: float) -> None:
+        """Take note of a complete poll that began at `poll_time`."""
+        if poll_time - self.poll_time > MAX_STATED_TRANSIT_SECONDS:
+            self.stall_times = (self.poll_time, poll_time)
+        self.poll_time = poll_time
+
+    def bound_arrival(self, receipt_time: float) -> float:
+        """Return when a message can have reached the host. A stopped process stamps no receipt."""
+        stall_start, stall_end = self.stall_times
+        if stall_start <= receipt_time <= stall_end + MAX_DELAY_SECONDS:
+            return stall_start
+        is_stalled = receipt_time - self.poll_time > MAX_STATED_TRANSIT_SECONDS
+        return self.poll_time if is_stalled else receipt_time
 
     def get_horizon(self) -> float:
         """Return the time before which each publisher is discovered and each message received."""
@@ -50,6 +72,8 @@ class MessageTiming(NamedTuple):
     latest_time: float
     is_history: bool = False
     """The message is latched, and older than the node. Both times are then those of its receipt."""
+    exceeds_clock_error: bool = False
+    """The message is from another host, and later than the error of that host's clock explains."""
 
 
 @dataclasses.dataclass
@@ -114,36 +138,45 @@ class ContinuityChecker:
         self,
         publisher_id: bytes,
         number: int | None,
-        source_time: float | None,
+        source_time: float,
         receipt_times: tuple[float, float],
         is_latched: bool,
+        max_clock_error: float | None = None,
     ) -> MessageTiming:
         """Declare the messages that are missing before this one, and return when it was published.
 
-        `publisher_id` is empty if it is unknown, and `source_time` is None if the publisher's clock
-        is not synchronized.
+        `publisher_id` is empty if it is unknown, and `max_clock_error` is None if the publisher has
+        the node's clock.
         """
         start_time, (earliest_time, latest_time) = self._discovery.start_time, receipt_times
         publisher = self._get_publisher(publisher_id, latest_time)
         number = number if publisher_id else None
         is_first = publisher.last_number is None or not publisher_id
-        if source_time is None:
-            can_precede_node = publisher.complete_until <= start_time
+        if max_clock_error == math.inf:
+            is_history = is_latched and is_first and publisher.complete_until <= start_time
         else:
-            can_precede_node = source_time < start_time
-        is_history = is_latched and can_precede_node and (is_first or source_time is not None)
-        if source_time is not None and not is_history:
+            is_history = is_latched and source_time < start_time
+        origin_time, exceeds_clock_error = earliest_time, False
+        if not is_history:
             # A volatile publisher sends nothing that precedes the subscription.
-            earliest_time = min(earliest_time, max(source_time, start_time))
+            origin_time = earliest_time = min(earliest_time, max(source_time, start_time))
+        if not is_history and max_clock_error is not None:
+            arrival_time = self._discovery.bound_arrival(receipt_times[0])
+            exceeds_clock_error = arrival_time - source_time > max_clock_error + MAX_DELAY_SECONDS
+            if latest_time - source_time > MAX_STATED_TRANSIT_SECONDS and not exceeds_clock_error:
+                earliest_time = max(earliest_time, arrival_time)
         if is_first and publisher_id and number != 1 and not is_history:
             self._declare_earlier_messages(publisher_id, publisher, number, earliest_time)
         elif number and publisher.last_number and number > publisher.last_number + 1:
             lost_count = number - publisher.last_number - 1
             self._report_loss(lost_count, publisher.complete_until, "messages were lost")
         publisher.is_start_checked, publisher.last_number = True, number or 0
-        message_time = start_time if is_history else earliest_time
+        # A lost successor can be as old as this timestamp. A slow clock is no periodic silence.
+        is_dated_by_arrival = self._is_periodic or max_clock_error == math.inf
+        message_time = earliest_time if is_dated_by_arrival else origin_time
+        message_time = start_time if is_history else message_time
         publisher.complete_until = max(publisher.complete_until, message_time)
-        return MessageTiming(earliest_time, latest_time, is_history)
+        return MessageTiming(earliest_time, latest_time, is_history, exceeds_clock_error)
 
     def _declare_earlier_messages(
         self, publisher_id: bytes, publisher: _Publisher, number: int | None, message_time: float

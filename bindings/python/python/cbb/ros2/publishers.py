@@ -1,11 +1,15 @@
 """Identifies the publishers of a topic, and the source of a latched message."""
 
 import hashlib
+import uuid
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
+from rcl_interfaces.msg import Log
 from rclpy.node import Node
 from rclpy.qos import DurabilityPolicy, QoSProfile, ReliabilityPolicy
+
+FAST_DDS_VENDOR_ID = b"\x01\x0f"
 
 
 class Offer(NamedTuple):
@@ -49,6 +53,20 @@ def get_publisher_id(info: Mapping[str, Any]) -> bytes:
 def is_same_process(first_id: bytes, second_id: bytes) -> bool:
     """Return whether two publishers have the same RTPS GUID prefix, which names a participant."""
     return first_id[:12] == second_id[:12]
+
+
+def is_same_host(first_id: bytes, second_id: bytes) -> bool:
+    """Return whether two publishers are known to share a host. Only Fast DDS names it in a GUID."""
+    return first_id.startswith(FAST_DDS_VENDOR_ID) and first_id[:4] == second_id[:4]
+
+
+def find_local_publisher_id(node: Node) -> bytes:
+    """Return the identifier of a publisher of `node`, or no bytes if the graph does not list it."""
+    topic = f"/_cbb_{uuid.uuid4().hex}"
+    publisher = node.create_publisher(Log, topic, 1)
+    publisher_id = next(iter(list_publishers(node, topic)), b"")
+    node.destroy_publisher(publisher)
+    return publisher_id
 
 
 def get_node_name(endpoint: Any) -> str | None:

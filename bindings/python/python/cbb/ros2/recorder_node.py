@@ -5,6 +5,7 @@ import contextlib
 import errno
 import hashlib
 import itertools
+import math
 import os
 import signal
 import socket
@@ -19,7 +20,11 @@ from rclpy.utilities import remove_ros_args
 
 from cbb import CbbError, Recorder
 from cbb.ros2.clock import read_time
-from cbb.ros2.continuity import DISCOVERY_SECONDS
+from cbb.ros2.continuity import (
+    DEFAULT_MAX_CLOCK_ERROR_SECONDS,
+    DISCOVERY_SECONDS,
+    MAX_DELAY_SECONDS,
+)
 from cbb.ros2.executor_support import create_steady_clock
 from cbb.ros2.topic_reader import TopicOptions
 from cbb.ros2.topic_recorder import MAX_DISCOVERY_INTERVAL_SECONDS, TopicRecorder, resolve_topics
@@ -30,6 +35,19 @@ WATERMARK_TIMEOUT_SECONDS = DISCOVERY_SECONDS + MAX_DISCOVERY_INTERVAL_SECONDS
 # The library sends at most one watermark in 0.1 s, and a robot's clock has some uncertainty.
 STOP_MARGIN_SECONDS = 0.2
 DRAIN_TIMEOUT_SECONDS = 3.0
+MAX_CLOCK_ERROR_SECONDS = 86_400
+
+
+def parse_clock_error(text: str) -> float:
+    """Return the seconds in `text`. The word `none` is no bound, which is infinity."""
+    if text == "none":
+        return math.inf
+    with contextlib.suppress(ValueError):
+        if 0 <= float(text) <= MAX_CLOCK_ERROR_SECONDS:
+            return float(text)
+    raise argparse.ArgumentTypeError(
+        f"expected 0 to {MAX_CLOCK_ERROR_SECONDS} seconds or `none`, got {text!r}"
+    )
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -42,9 +60,15 @@ def parse_arguments() -> argparse.Namespace:
         metavar="TOPIC",
         help="a topic of Odometry, PoseStamped or the like, with the pose in the site's frame",
     )
+    parser.add_argument(
+        "--max-clock-error",
+        type=parse_clock_error,
+        default=DEFAULT_MAX_CLOCK_ERROR_SECONDS,
+        metavar="SECONDS",
+        help="how far the clocks of other hosts may differ, or `none` (default: %(default)g)",
+    )
     for option, description in [
         ("--periodic-topic", "a topic on which each publisher publishes at least every 3 s"),
-        ("--unsynchronized-topic", "a topic from a host whose wall clock is not synchronized"),
         ("--best-effort-topic", "a topic whose publishers the node must never block"),
     ]:
         parser.add_argument(option, action="append", default=[], metavar="TOPIC", help=description)
@@ -53,7 +77,6 @@ def parse_arguments() -> argparse.Namespace:
     arguments.topics_by_option = {
         "has_pose": [arguments.pose_topic] if arguments.pose_topic else [],
         "is_periodic": arguments.periodic_topic,
-        "is_unsynchronized": arguments.unsynchronized_topic,
         "is_best_effort": arguments.best_effort_topic,
     }
     if not arguments.topics and not any(arguments.topics_by_option.values()):
@@ -80,10 +103,15 @@ def reserve_name(reservation: socket.socket, socket_path: str, base_name: str) -
 
 
 def connect_recorder(
-    socket_path: str | os.PathLike[str], name: str, topics: Mapping[str, TopicOptions]
+    socket_path: str | os.PathLike[str],
+    name: str,
+    topics: Mapping[str, TopicOptions],
+    max_clock_error: float = DEFAULT_MAX_CLOCK_ERROR_SECONDS,
 ) -> Recorder:
     """Register the relay `name`, with the guarantee that `topics` allow."""
     sporadic_topics = [topic for topic, options in topics.items() if not options.is_periodic]
+    # A clock that is ahead hides a delay, and the node tolerates as much again.
+    max_transit = 2 * max_clock_error + MAX_DELAY_SECONDS
     return Recorder.connect_relay(
         socket_path,
         name=name,
@@ -91,6 +119,7 @@ def connect_recorder(
         max_age=DISCOVERY_SECONDS + WATERMARK_TIMEOUT_SECONDS,
         timeout=WATERMARK_TIMEOUT_SECONDS,
         guarantee="delivered" if sporadic_topics else "complete",
+        max_transit=max_transit if max_transit < math.inf else None,
         sporadic_topics=sporadic_topics,
         # The node needs no token, so it never waits for the agent.
         response_timeout=0,
@@ -114,14 +143,21 @@ def main() -> int:
         reservation = resources.enter_context(socket.socket(socket.AF_UNIX))
         name, start_time = reserve_name(reservation, arguments.socket, arguments.name), read_time()
         try:
-            recorder = connect_recorder(arguments.socket, name, topics)
+            recorder = connect_recorder(arguments.socket, name, topics, arguments.max_clock_error)
         except CbbError as error:
             print(f"error: {error}", file=sys.stderr)
             return 1
         # The relay stays open, so the robot is incomplete until the node returns or is removed.
         resources.callback(recorder.close, DRAIN_TIMEOUT_SECONDS)
         node.get_logger().info(f"registered source={name}")
-        topic_recorder = TopicRecorder(node, recorder, [], options=topics, start_time=start_time)
+        topic_recorder = TopicRecorder(
+            node,
+            recorder,
+            [],
+            options=topics,
+            start_time=start_time,
+            max_clock_error=arguments.max_clock_error,
+        )
         resources.callback(topic_recorder.close)
         topic_recorder.check_recorder()
         node.create_timer(
@@ -131,6 +167,10 @@ def main() -> int:
         executor.add_node(node)
         while not stop_requested.is_set():
             executor.spin_once()
+        node.get_logger().info(
+            f"stopping in about {DISCOVERY_SECONDS:.0f} s; the robot is then incomplete until this "
+            f"node runs again, or until `cbb agent remove-source {name}`"
+        )
         # A successor can take the name, while this node accounts for the time up to the signal.
         reservation.close()
         stop_time = read_time() + STOP_MARGIN_SECONDS

@@ -27,8 +27,10 @@ from cbb.ros2.publishers import (
     Offer,
     format_digest_source,
     format_transform_source,
+    get_node_name,
     get_offer,
     get_publisher_id,
+    is_same_host,
     list_publishers,
 )
 from cbb.ros2.retained_entries import RetainedEntries
@@ -49,8 +51,6 @@ class TopicOptions:
     """Its messages have the robot's pose in the site's frame."""
     is_periodic: bool = False
     """It always has a publisher, and each one publishes at least every 3 s."""
-    is_unsynchronized: bool = False
-    """The wall clock of a publisher can be behind the node's, so its timestamps are ignored."""
     is_best_effort: bool = False
     """The node acknowledges no message, and so can block no publisher."""
 
@@ -64,6 +64,9 @@ class NodeContext:
     retained_entries: RetainedEntries
     discovery: DiscoveryState
     wall_clock: WallClockHistory
+    local_publisher_id: bytes
+    max_clock_error: float
+    """The bound for the clocks of other hosts. If it is infinite, no timestamp is trusted."""
     handle_messages: Callable[[], None]
     """A reader calls it when its `take_messages` has any."""
     report_loss: Callable[[str, int, float, str, bytes], None]
@@ -85,6 +88,8 @@ class Message:
     payload: bytes
     publisher_id: bytes
     is_latched: bool
+    late_sender: str | None
+    """The publisher's name, if the message is later than a clock error explains."""
 
 
 @dataclasses.dataclass
@@ -115,6 +120,7 @@ class TopicReader:
         self._unlisted_publishers: dict[Offer, UnlistedPublishers] = {}
         self._executor_samples: list[_Sample] = []
         self._deliveries: dict[Hashable, _Delivery] = {}
+        self._logged_senders: set[str] = set()
         self._continuity = ContinuityChecker(
             self._report_loss, context.discovery, options.is_periodic
         )
@@ -243,19 +249,36 @@ class TopicReader:
         if self._is_copy(sample, own_offer, is_latched):
             return None
         bound_timestamp = self._context.wall_clock.bound_timestamp
-        source_time = None
-        if not self._options.is_unsynchronized:
-            source_time = bound_timestamp(sample.info["source_timestamp"])[0]
+        source_time = bound_timestamp(sample.info["source_timestamp"])[0]
+        is_local = is_same_host(publisher_id, self._context.local_publisher_id)
+        is_exact = is_local and self._context.max_clock_error < math.inf
+        max_clock_error = None if is_exact else self._context.max_clock_error
         if received_ns := sample.info.get("received_timestamp"):
             receipt_times = bound_timestamp(received_ns)
         else:
             receipt_times = self._empty_queue_time, read_time()
         number = sample.info.get("publication_sequence_number")
         timing = self._continuity.check_message(
-            publisher_id, number, source_time, receipt_times, is_latched
+            publisher_id, number, source_time, receipt_times, is_latched, max_clock_error
         )
+        late_sender = None
+        if timing.exceeds_clock_error:
+            late_sender = self._report_late_sender(endpoint, timing.latest_time - source_time)
         self._last_message_time = timing.earliest_time
-        return Message(timing, sample.payload, publisher_id, is_latched)
+        return Message(timing, sample.payload, publisher_id, is_latched, late_sender)
+
+    def _report_late_sender(self, endpoint: Any, age: float) -> str:
+        """Return a name for the publisher of a late message, and log its first one."""
+        node_name = endpoint and get_node_name(endpoint)
+        sender = (f"node={node_name} " if node_name else "") + f"topic={self._topic}"
+        if sender not in self._logged_senders and len(self._logged_senders) < MAX_PUBLISHER_COUNT:
+            self._logged_senders.add(sender)
+            self._node.get_logger().warning(
+                f"a message of {sender} is {age:.1f} s late by its timestamp, so its span is "
+                "incomplete; if that host's clock is behind, synchronize it or raise "
+                f"--max-clock-error from {self._context.max_clock_error:g}"
+            )
+        return sender[:200]
 
     def _is_copy(self, sample: _Sample, own_offer: Offer | None, is_latched: bool) -> bool:
         """A publisher delivers to the subscription for its own offer, and to each weaker one."""
@@ -280,7 +303,8 @@ class TopicReader:
         """Record `message`, which is a result of `take_messages`."""
         if not message.is_latched:
             try:
-                self._record_event(message)
+                # The agent names the span of a late observed event by the event's source.
+                self._record_event(message, source=message.late_sender)
             except CbbError as error:
                 text = f"cannot record topic={self._topic}: {error}"
                 self._node.get_logger().error(text, throttle_duration_sec=5.0)

@@ -9,9 +9,9 @@ from rclpy.node import Node
 
 from cbb import CbbError, Recorder
 from cbb.ros2.clock import WallClockHistory, convert_to_nanoseconds, read_time
-from cbb.ros2.continuity import DiscoveryState
+from cbb.ros2.continuity import DEFAULT_MAX_CLOCK_ERROR_SECONDS, DiscoveryState
 from cbb.ros2.executor_support import create_steady_clock
-from cbb.ros2.publishers import list_publishers
+from cbb.ros2.publishers import find_local_publisher_id, list_publishers
 from cbb.ros2.retained_entries import RetainedEntries
 from cbb.ros2.topic_reader import NodeContext, TopicOptions, TopicReader
 
@@ -43,7 +43,8 @@ class TopicRecorder:
     `options`, which is a result of `resolve_topics`, names further topics.
 
     Coverage is final only if `recorder` is a relay. `start_time` is when that relay began to
-    register, and defaults to the present.
+    register, and defaults to the present. `max_clock_error` is how many seconds the wall clock of
+    another host may differ from the node's, and can be infinite.
     """
 
     def __init__(
@@ -55,6 +56,7 @@ class TopicRecorder:
         *,
         options: Mapping[str, TopicOptions] | None = None,
         start_time: float | None = None,
+        max_clock_error: float = DEFAULT_MAX_CLOCK_ERROR_SECONDS,
     ) -> None:
         is_super_client = os.environ.get("ROS_SUPER_CLIENT") in ("TRUE", "True", "true", "1")
         if os.environ.get("ROS_DISCOVERY_SERVER") and not is_super_client:
@@ -82,6 +84,8 @@ class TopicRecorder:
             self._retained_entries,
             self._discovery,
             WallClockHistory(),
+            find_local_publisher_id(node),
+            max_clock_error,
             self._record_messages,
             self._report_loss,
         )
@@ -129,7 +133,7 @@ class TopicRecorder:
             if options.is_periodic:
                 self._check_presence(topic, bool(publishers), now)
         self._retained_entries.retry_entries()
-        self._discovery.poll_time = now
+        self._discovery.add_poll(now)
         pending_times = [reader.get_pending_time() for reader in self._readers.values()]
         watermark = min([self._discovery.get_horizon(), *pending_times])
         self.watermark = max(self.watermark, min([watermark, *self._presence_times.values()]))

@@ -57,8 +57,8 @@ pub(super) struct PersistentMapper {
 
 impl PersistentMapper {
     /// The arguments after `robot_directory` are those of [`MessageMapper::new`].
-    pub fn open(robot_directory: &Path, start_time: i64, max_clock_lag: Option<Duration>) -> Self {
-        let (path, mut mapper) = (robot_directory.join(FILE_NAME), MessageMapper::new(start_time, max_clock_lag));
+    pub fn open(robot_directory: &Path, start_time: i64, max_clock_error: Option<Duration>) -> Self {
+        let (path, mut mapper) = (robot_directory.join(FILE_NAME), MessageMapper::new(start_time, max_clock_error));
         match std::fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<Checkpoint>(&bytes)?)) {
             Ok(checkpoint) => {
                 let (now, checkpoint_age) = (read_clock(), checkpoint.compute_age());

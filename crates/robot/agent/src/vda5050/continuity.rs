@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::sink::MessageSink;
-use super::timestamp::{MAX_DELAY_NS, Stamp};
+use super::timestamp::{MAX_DELAY_NS, MessageTimes, Stamp};
 use super::{EventSink, MqttMessage};
 
 /// The standard requires a state at least every 30 s.
@@ -28,10 +28,10 @@ const MAX_FIRST_HEADER_ID: u32 = 1;
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct LastMessage<Time> {
     header_id: Option<u32>,
-    /// The start of the message's interval, and so of the span of a skipped successor.
+    /// The start of the span of a skipped successor.
     #[serde(rename = "sent_after")]
     earliest: Time,
-    /// The start of the interval of the last message that its `timestamp` dated. No successor was created earlier.
+    /// The origin of the last message that its `timestamp` dated. No successor was created earlier.
     stamped_time: Option<Time>,
     /// The vehicle has been offline since the message.
     #[serde(default)]
@@ -104,6 +104,9 @@ pub(super) struct Continuity<Time = i64> {
     /// A late `timestamp` of the vehicle has been logged in this run.
     #[serde(skip)]
     has_logged_delay: bool,
+    /// So has a `timestamp` that is ahead.
+    #[serde(skip)]
+    has_logged_lead: bool,
 }
 
 impl<Time: Copy + Default> Continuity<Time> {
@@ -176,16 +179,33 @@ impl Continuity {
         (self.is_lost, self.can_have_lost_state) = (false, false);
     }
 
-    /// Prepares for the vehicle's next message, and returns the earliest time at which that message was created.
-    pub fn date_message(&mut self, header: Header<'_>, message: &MqttMessage<'_>, max_lag: Option<Duration>) -> i64 {
+    /// Prepares for the vehicle's next message, and dates that message.
+    pub fn date_message(
+        &mut self,
+        header: Header<'_>,
+        message: &MqttMessage<'_>,
+        max_clock_error: Option<Duration>,
+    ) -> MessageTimes {
         if self.is_offline {
             self.last_messages.values_mut().for_each(|last_message| last_message.has_ended = true);
         }
         let previous = self.last_messages.get(header.name).copied().unwrap_or_default();
-        previous.find_new_stamp(header).map_or(message.sent_after, |stamp| {
+        let unstamped_times = MessageTimes { earliest: message.sent_after, origin: message.sent_after };
+        previous.find_new_stamp(header).map_or(unstamped_times, |stamp| {
             let has_whole_seconds = !stamp.has_fraction() && !previous.has_fraction;
-            stamp.find_earliest_time(message, max_lag, has_whole_seconds, previous.stamped_time, previous.has_ended)
+            stamp.compute_times(message, max_clock_error, has_whole_seconds, previous.stamped_time, previous.has_ended)
         })
+    }
+
+    /// Logs the vehicle's first message whose `timestamp` is too far ahead.
+    pub fn log_clock_lead(&mut self, message: &MqttMessage<'_>) {
+        if !std::mem::replace(&mut self.has_logged_lead, true) {
+            tracing::warn!(
+                topic = message.topic,
+                "a timestamp is in the future, so answers state no max_transit_ms; synchronize the sender's clock or \
+                 raise --max-clock-error"
+            );
+        }
     }
 
     /// Declares the interval of a message that is late by its `timestamp`, in the vehicle's name.
@@ -197,7 +217,7 @@ impl Continuity {
                     topic = message.topic,
                     age_ms = age_ns / 1_000_000,
                     "a message is late by its timestamp, so its span is incomplete; if the sender's clock is behind, \
-                     synchronize that clock or pass --max-clock-lag"
+                     synchronize that clock or raise --max-clock-error"
                 );
             }
             sink.report_loss(0, sink.earliest);
@@ -206,19 +226,19 @@ impl Continuity {
 
     /// Advances the watermark as far as a state with `succession` shows.
     pub fn handle_state(&mut self, succession: Succession, sink: &mut MessageSink<'_>) {
-        let (earliest, received_at) = (sink.earliest, sink.received_at);
+        let (earliest, origin, received_at) = (sink.earliest, sink.origin, sink.received_at);
         self.is_offline &= self.offline_time.is_some_and(|time| received_at <= time + SHUTDOWN_DURATION_NS);
         self.is_offline_confirmed &= self.is_offline;
         if succession == Succession::Unknown {
             self.can_have_lost_state = true;
-            return self.expect_state(earliest);
+            return self.expect_state(origin);
         }
         let previous_watermark = self.watermark.unwrap_or(i64::MIN);
         self.can_have_lost_state = succession == Succession::Interrupted;
         self.end_expectation(sink.vehicle, sink.sink);
         // The interval of a late state is declared.
         let is_late = received_at - earliest > MAX_DELAY_NS;
-        self.expect_state(previous_watermark.max(if is_late { received_at } else { earliest }));
+        self.expect_state(previous_watermark.max(if is_late { received_at } else { origin }));
     }
 
     pub fn end_subscription(&mut self) {
@@ -259,8 +279,8 @@ impl Continuity {
             let last_message = LastMessage {
                 // A message without a `headerId` has arrived, so its number is not missing.
                 header_id: header_id.or(previous.header_id.map(|previous_id| previous_id.wrapping_add(1))),
-                earliest: if header_id.is_some() || stamp.is_some() { sink.earliest } else { previous.earliest },
-                stamped_time: previous.find_new_stamp(header).map(|_| sink.earliest).or(previous.stamped_time),
+                earliest: if header_id.is_some() || stamp.is_some() { sink.origin } else { previous.earliest },
+                stamped_time: previous.find_new_stamp(header).map(|_| sink.origin).or(previous.stamped_time),
                 timestamp: stamp.map(|stamp| stamp.true_time),
                 has_fraction: previous.has_fraction || stamp.is_some_and(Stamp::has_fraction),
                 has_ended: false,

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::continuity::{Continuity, Header, Succession};
 use super::document::{parse_document, read_integer};
 use super::sink::{EventSink, MessageSink};
-use super::timestamp::{MAX_DELAY_NS, STAMPED_TOPICS, Stamp};
+use super::timestamp::{MAX_DELAY_NS, MessageTimes, STAMPED_TOPICS, Stamp};
 
 /// The name of the bridge's source, and so of each loss that concerns all vehicles.
 pub(super) const SOURCE_NAME: &str = "vda5050";
@@ -170,18 +170,18 @@ pub struct MessageMapper {
     vehicles: BTreeMap<Name, Vehicle>,
     /// Stands for the unknown vehicles until a message shows that the broker lets the bridge read about any vehicle.
     first_vehicle: Continuity,
-    max_clock_lag: Option<Duration>,
+    max_clock_error: Option<Duration>,
     /// The highest watermark that was returned.
     watermark: i64,
 }
 
 impl MessageMapper {
     /// Creates the mapper of a run that starts at the monotonic time `start_time`. A `timestamp` that is at most
-    /// `max_clock_lag` older than a prompt one is no delay. `None` tolerates any lag.
-    pub fn new(start_time: i64, max_clock_lag: Option<Duration>) -> Self {
+    /// `max_clock_error` older than a prompt one is no delay. `None` is no bound.
+    pub fn new(start_time: i64, max_clock_error: Option<Duration>) -> Self {
         let mut first_vehicle = Continuity::default();
         first_vehicle.expect_state(start_time);
-        Self { vehicles: BTreeMap::new(), first_vehicle, max_clock_lag, watermark: start_time }
+        Self { vehicles: BTreeMap::new(), first_vehicle, max_clock_error, watermark: start_time }
     }
 
     /// Expects states of `vehicle` from `time` on, unless it is offline.
@@ -292,12 +292,16 @@ impl MessageMapper {
         let order = document["orderId"].as_str().map(|id| (id.to_owned(), update_id));
         let is_stamped = STAMPED_TOPICS.contains(&name) && !message.is_retained;
         let stamp = Stamp::read(&document, &message).filter(|_| is_stamped);
-        if is_stamped && !stamp.is_some_and(|stamp| stamp.bounds_transit(&message)) {
+        let is_ahead = stamp.is_some_and(|stamp| stamp.is_ahead(&message, self.max_clock_error));
+        if is_ahead {
+            vehicle.continuity.log_clock_lead(&message);
+        }
+        if is_ahead || (is_stamped && stamp.is_none()) {
             sink.withdraw_transit_bound();
         }
         let header = Header { name, header_id: read_integer(&document["headerId"]), stamp };
-        let earliest = vehicle.continuity.date_message(header, &message, self.max_clock_lag);
-        let sink = &mut MessageSink { sink, vehicle: vehicle_name, earliest, received_at: message.received_at };
+        let MessageTimes { earliest, origin } = vehicle.continuity.date_message(header, &message, self.max_clock_error);
+        let sink = &mut MessageSink { sink, vehicle: vehicle_name, earliest, origin, received_at: message.received_at };
         vehicle.continuity.declare_delay(&message, sink);
         if name == "connection" {
             vehicle.continuity.handle_connection(&document["connectionState"], &message, sink);

@@ -18,8 +18,10 @@ pub trait EventSink {
 pub(super) struct MessageSink<'a> {
     pub sink: &'a mut dyn EventSink,
     pub vehicle: &'a str,
-    /// The message was created at or after this time.
+    /// The start of the message's interval.
     pub earliest: i64,
+    /// The start of the span of a lost successor.
+    pub origin: i64,
     pub received_at: i64,
 }
 

@@ -49,7 +49,7 @@ impl BridgeSource {
     pub fn open(
         robot_directory: &Path,
         start_time: i64,
-        max_clock_lag: Option<Duration>,
+        max_clock_error: Option<Duration>,
     ) -> Result<(Self, Robot), AgentError> {
         let poll_time = Arc::<PollTime>::default();
         let robot = OfflineRobot::open_for_remote_source(Platform::system(), robot_directory)?;
@@ -58,7 +58,7 @@ impl BridgeSource {
         let description = SourceDescription {
             // The mapper applies the shorter timeout of each vehicle.
             timeout_ms: MAX_SOURCE_LAG_MS - defaults.max_age_ms,
-            max_transit_ms: max_clock_lag.and_then(|lag| compute_max_transit(lag).as_millis().try_into().ok()),
+            max_transit_ms: max_clock_error.and_then(|lag| compute_max_transit(lag).as_millis().try_into().ok()),
             sporadic_topics: SPORADIC_TOPICS.map(String::from).into(),
             ..defaults
         };

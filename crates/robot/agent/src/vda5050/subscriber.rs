@@ -40,8 +40,8 @@ pub struct BridgeOptions {
     pub vehicles: Vec<String>,
     /// The recorder's directory, in which the bridge keeps the vehicles' last `headerId`s.
     pub robot_directory: PathBuf,
-    /// How far a sender's clock may be behind true time without making its messages late. `None` is any amount.
-    pub max_clock_lag: Option<Duration>,
+    /// How far a sender's clock may differ from true time. `None` is any amount.
+    pub max_clock_error: Option<Duration>,
 }
 
 /// A running robot whose only source is an MQTT broker.
@@ -56,8 +56,8 @@ impl Bridge {
     /// boot is an unclean restart. Shut the robot down after dropping the bridge.
     pub fn open(options: BridgeOptions) -> Result<(Self, Robot), AgentError> {
         let start_time = read_clock();
-        let (source, robot) = BridgeSource::open(&options.robot_directory, start_time, options.max_clock_lag)?;
-        let mut state = PersistentMapper::open(&options.robot_directory, start_time, options.max_clock_lag);
+        let (source, robot) = BridgeSource::open(&options.robot_directory, start_time, options.max_clock_error)?;
+        let mut state = PersistentMapper::open(&options.robot_directory, start_time, options.max_clock_error);
         options.vehicles.iter().for_each(|vehicle| state.mapper.expect_vehicle(vehicle, start_time));
         Ok((Self { options, source, state }, robot))
     }

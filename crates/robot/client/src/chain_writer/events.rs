@@ -8,6 +8,7 @@ use super::ChainWriter;
 use super::losses::Loss;
 use super::schemas::Schema;
 use super::update_order::Update;
+use super::watermarks::format_loss_name;
 use crate::source_table::SourceId;
 use crate::{Event, EventTime, MAX_EVENT_DELAY, Omissions, Receipt, RecordError};
 
@@ -144,9 +145,13 @@ impl ChainWriter {
         // Under any guarantee, a relay's watermark speaks for the messages that have reached the relay.
         loss.contradicted_watermark =
             loss.contradicted_watermark.or_else(|| self.find_contradicted_watermark(source_id, latest.cast_signed()));
-        if loss.source.is_empty() {
-            let name = event.source.filter(|name| !name.is_empty()).unwrap_or("embedded");
-            loss.source = name[..name.floor_char_boundary(cbb_format::SourceDescription::MAX_NAME_BYTES)].into();
+        let event_source = event.source.filter(|name| !name.is_empty());
+        // A relay can name a message's sender as its `source`. That of a retained event is a key, and a default one
+        // starts with the relay's own name, as `ros2 pid=7 uid=0` does.
+        let is_relayed = event.observed && !event.retained && event.subjects.is_empty();
+        let names_sender = is_relayed && event_source.is_some_and(|name| !name.starts_with(&*loss.source));
+        if loss.source.is_empty() || (names_sender && loss.contradicted_watermark.is_none()) {
+            loss.source = format_loss_name(event_source.unwrap_or("embedded")).into();
         }
         let mut is_declared = self.losses.is_declared(earliest, entry_time);
         // A declaration can end its segment, and the next segment then needs its own.

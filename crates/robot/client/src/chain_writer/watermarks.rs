@@ -20,6 +20,16 @@ const WATERMARK_INTERVAL: Duration = Duration::from_millis(500);
 /// The number of lost sources that the status names.
 const MAX_LISTED_SOURCE_COUNT: usize = 8;
 
+/// Returns `name` as a declaration can state it.
+pub(super) fn format_loss_name(name: &str) -> String {
+    let mut source = name[..name.floor_char_boundary(SourceDescription::MAX_NAME_BYTES)].to_owned();
+    if LossOrigin::parse(&source).contradicted_watermark.is_some() {
+        // A name such as `a behind_watermark=5` must not read as a contradicted watermark.
+        source.push('_');
+    }
+    source
+}
+
 impl ChainWriter {
     /// Continues `state`, and appends the source list, which promises that this boot has watermarks.
     pub fn start_sources(&mut self, state: SourceState, has_same_clock: bool, required_names: Vec<String>) {
@@ -92,13 +102,8 @@ impl ChainWriter {
             let now = self.clock.get_monotonic_time();
             self.location.add_loss(start_time.max(0).cast_unsigned(), now);
             self.schemas.add_loss();
-            let mut source = name[..name.floor_char_boundary(SourceDescription::MAX_NAME_BYTES)].to_owned();
-            if LossOrigin::parse(&source).contradicted_watermark.is_some() {
-                // A name such as `a behind_watermark=5` must not read as a contradicted watermark.
-                source.push('_');
-            }
             let loss = self.create_loss(Some(source_id), event_count, start_time.min(now.cast_signed()), now);
-            self.losses.add_loss(Loss { source: source.into(), ..loss });
+            self.losses.add_loss(Loss { source: format_loss_name(name).into(), ..loss });
         }
     }
 

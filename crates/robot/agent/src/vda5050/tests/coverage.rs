@@ -3,6 +3,7 @@
 use super::*;
 
 const MILLISECOND: i64 = SECOND / 1000;
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(2);
 const STAMPED_TOPICS: [&str; 4] = ["state", "visualization", "order", "instantActions"];
 
 fn create_message(header_id: u32, stamp_ms: i64) -> Value {
@@ -11,8 +12,8 @@ fn create_message(header_id: u32, stamp_ms: i64) -> Value {
 }
 
 impl Fixture {
-    fn with_lag(max_clock_lag: Option<Duration>) -> Self {
-        Self { mapper: MessageMapper::new(0, max_clock_lag), ..Self::new(&[]) }
+    fn with_clock_error(max_clock_error: Option<Duration>) -> Self {
+        Self { mapper: MessageMapper::new(0, max_clock_error), ..Self::new(&[]) }
     }
 
     /// Returns the start of the message's interval, and whether the message has caused a declaration.
@@ -132,7 +133,7 @@ fn interval_reaches_back_to_the_timestamp() {
     let messages = [(1100, 1099), (2500, 2100), (9000, 3100), (9100, 9000), (10_000, 11_100), (900_000, 20_100)];
     let expected = [(1099, false), (2100, false), (3100, true), (9000, false), (10_000, false), (20_100, true)];
     for name in STAMPED_TOPICS {
-        let mut fixture = Fixture::new(&[]);
+        let mut fixture = Fixture::with_clock_error(Some(MAX_CLOCK_ERROR));
         assert_eq!(fixture.send_series(name, &messages), expected);
         assert!(fixture.output.losses.iter().all(|(name, _)| name == "acme/7"));
         assert!(!fixture.output.has_unbounded_transit);
@@ -146,11 +147,45 @@ fn interval_reaches_back_to_the_timestamp() {
 fn lasting_delay_is_declared_unless_the_clock_may_lag_by_as_much() {
     let messages =
         Vec::from_iter((0..100).map(|index| (index * 1000 + 900, index * 1000 + if index < 2 { 900 } else { 100 })));
-    for (max_clock_lag, is_declared) in [(Some(0), true), (Some(300), true), (Some(1000), false), (None, false)] {
-        let results = Fixture::with_lag(max_clock_lag.map(Duration::from_millis)).send_series("state", &messages);
+    for (max_clock_error, is_declared) in [(Some(0), true), (Some(299), true), (Some(300), false), (None, false)] {
+        let results =
+            Fixture::with_clock_error(max_clock_error.map(Duration::from_millis)).send_series("state", &messages);
         for (&(time_ms, stamp_ms), result) in messages.iter().zip(results).skip(2) {
-            assert_eq!(result, (if is_declared { stamp_ms } else { time_ms - 400 }, is_declared), "{max_clock_lag:?}");
+            assert_eq!(
+                result,
+                (if is_declared { stamp_ms } else { time_ms - 400 }, is_declared),
+                "{max_clock_error:?}"
+            );
         }
+    }
+}
+
+#[test]
+fn clock_within_the_bound_is_covered_and_one_beyond_it_is_named() {
+    // Each row has the lag of the clock, the length of the interval, and whether the interval is declared.
+    for (lag_ms, length_ms, is_declared) in
+        [(-2000, 0, false), (450, 450, false), (501, 400, false), (2500, 400, false), (2501, 2501, true)]
+    {
+        let times_ms = (10..100).map(|index| index * 1000 + 7);
+        let messages = Vec::from_iter(times_ms.clone().map(|time_ms| (time_ms, time_ms - lag_ms)));
+        let mut fixture = Fixture::with_clock_error(Some(MAX_CLOCK_ERROR));
+        let expected = Vec::from_iter(times_ms.map(|time_ms| (time_ms - length_ms, is_declared)));
+        assert_eq!(fixture.send_series("state", &messages), expected, "lag_ms={lag_ms}");
+        assert!(fixture.output.losses.iter().all(|(name, _)| name == "acme/7"));
+        assert!(!fixture.output.has_unbounded_transit);
+        assert!(fixture.poll_at(100_000) > 96_000, "lag_ms={lag_ms}");
+    }
+}
+
+/// The first state has waited for 2 s, so its successor can be older than the first state's interval.
+#[test]
+fn successor_of_a_tolerated_state_is_declared_from_the_timestamp() {
+    for (header_id, stamp_ms, expected_start_ms) in [(1, 1200, 1200), (2, 9050, 1100)] {
+        let mut fixture = Fixture::with_clock_error(Some(MAX_CLOCK_ERROR));
+        assert_eq!(fixture.send_at(3100, "7/state", &create_message(0, 1100)), (2700, false));
+        assert_eq!(fixture.poll_at(9000), 1100);
+        assert_eq!(fixture.send_at(9100, "7/state", &create_message(header_id, stamp_ms)), (stamp_ms, true));
+        assert_eq!(fixture.output.losses, [("acme/7".into(), expected_start_ms * MILLISECOND)]);
     }
 }
 
@@ -191,7 +226,7 @@ fn states_no_transit_bound_once_a_timestamp_is_absent_or_far_ahead() {
     for (message, is_unbounded) in
         [(json!({}), true), (create_message(0, 3100), true), (create_message(0, 2900), false)]
     {
-        let mut fixture = Fixture::new(&[]);
+        let mut fixture = Fixture::with_clock_error(Some(MAX_CLOCK_ERROR));
         assert_eq!(fixture.send_at(1000, "7/state", &message), (1000, false));
         assert_eq!(fixture.output.has_unbounded_transit, is_unbounded);
     }
@@ -205,7 +240,8 @@ fn covered_instant_lacks_no_state_and_stays_covered() {
     for seed in 0..100 {
         let platform = cbb_platform::Platform::system().with_seed(seed);
         let is_drawn = |one_in: u32| platform.generate_random::<u32>().is_multiple_of(one_in);
-        let mut fixture = Fixture::new(&[]);
+        let max_clock_error_ms = if seed % 2 == 0 { 0 } else { MAX_CLOCK_ERROR.as_millis() as i64 };
+        let mut fixture = Fixture::with_clock_error(Some(Duration::from_millis(max_clock_error_ms as u64)));
         // For each vehicle: its next `headerId`, whether its link drops states, its delay, and its states in transit.
         let mut vehicles = [(); 3].map(|()| (0, false, 0, std::collections::VecDeque::new()));
         let (mut unrecorded_times, mut spans, mut watermark) = (Vec::new(), Vec::<(i64, i64)>::new(), 0);
@@ -228,13 +264,14 @@ fn covered_instant_lacks_no_state_and_stays_covered() {
                     if time_ms >= outage_end_ms {
                         let (earliest_ms, _) =
                             fixture.send_at(time_ms, &format!("{index}/state"), &create_message(header_id, stamp_ms));
-                        assert_eq!(earliest_ms, stamp_ms, "seed={seed}");
+                        let is_tolerated = (501..=500 + max_clock_error_ms).contains(&(time_ms - stamp_ms));
+                        assert_eq!(earliest_ms, if is_tolerated { time_ms - 400 } else { stamp_ms }, "seed={seed}");
                         unrecorded_times.remove(unrecorded_times.iter().position(|&time| time == stamp_ms).unwrap());
                     }
                 }
                 *is_dropping ^= is_drawn(if *is_dropping { 200 } else { 3000 });
                 if is_drawn(if *delay_ms > 0 { 200 } else { 2000 }) {
-                    *delay_ms = [0, 0, 300, 6000, 70_000][platform.generate_random::<u32>() as usize % 5];
+                    *delay_ms = [0, 0, 300, 2000, 6000, 70_000][platform.generate_random::<u32>() as usize % 6];
                 }
             }
             if time_ms <= outage_end_ms {
