@@ -39,3 +39,5 @@ A timestamp that such a predecessor does not corroborate reaches back at most 60
 
 Orders, instant actions and visualizations have no required interval, so only a successor reveals a lost one. The source therefore has the guarantee `delivered`. The same holds for the last states before `OFFLINE`.
 Declaring the time before each `OFFLINE` would make up to 30 s incomplete at every orderly shutdown, although both messages use one connection.
+
+A model that wrote none of this port checked it on real processes; `relay-clock-error.md` has the results.

@@ -59,3 +59,5 @@ The time from a window's end to its first covered answer, in the dev profile, on
 By the timeouts, a new publisher that stays silent adds up to 1.5 s, and a latched one up to 3.6 s. That was not measured.
 
 `test_no_declaration_retracts_coverage` compares all answers during starts, ends, a stall, a stop and a crash. It fails on the earlier node, and if the watermark ignores the pending checks.
+
+A model that wrote none of this port checked it on real processes; `relay-clock-error.md` has the results.
