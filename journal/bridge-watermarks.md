@@ -24,8 +24,8 @@ A message that waits for 0.8 s and a prompt one from a clock that is 0.8 s behin
 |---|---|
 | Compare with the promptest earlier message, and accept a difference after 30 s (`TopicClock`, deleted) | Every lasting delay is covered, with false intervals |
 | The same, without the 30 s | A delay that exists from the first message is covered. The baseline must outlast restarts, and a drifting clock needs another threshold |
-| Tolerate 2 s of clock error by default | A delay of up to 2.4 s from a correct clock is covered, and the interval excludes the timestamp. The last release declared such a delay |
-| Compare with the cluster's time, and tolerate nothing unless the operator states a bound | Chosen. A sender whose clock is over 0.5 s behind keeps the bridge incomplete, under its name, until it is synchronized or `--max-clock-lag` is set |
+| Tolerate 2 s of clock error by default | Chosen later; see `relay-clock-error.md`. A delay of up to 2.4 s from a correct clock is covered, and the interval excludes the timestamp. The last release declared such a delay |
+| Compare with the cluster's time, and tolerate nothing unless the operator states a bound | Chosen first. A sender whose clock was over 0.5 s behind kept the bridge incomplete, under its name, until it was synchronized or an option was set |
 
 Taken literally, one timestamp of 1970 would make the whole record incomplete. A topic's messages are created in order, so no interval reaches before that of the previous message.
 A timestamp that such a predecessor does not corroborate reaches back at most 60 s, inside a declared span.

@@ -29,8 +29,8 @@ A publisher of a `RecordingPublisher` is not exempt from the declared end. Its r
 
 ## Times
 
-An event's bounds run from the source timestamp to the receipt. The estimate of a clock's offset and three thresholds are deleted. A host whose clock is over 0.5 s behind now makes its robot
-incomplete until the operator names the topic as unsynchronized. Both timestamps are on the wall clock, which robots step at boot, so `WallClockHistory` converts them with the offsets of each poll.
+An event's bounds run from the source timestamp to the receipt. The estimate of a clock's offset and three thresholds are deleted. At first, a host whose clock was over 0.5 s behind made its robot
+incomplete until the operator named the topic as unsynchronized; `relay-clock-error.md` replaced that. Both timestamps are on the wall clock, which robots step at boot, so `WallClockHistory` converts them with the offsets of each poll.
 
 A latched message from before the node's start has no good time:
 
