@@ -33,6 +33,7 @@ mod search;
 mod sim;
 mod site;
 mod status;
+mod tail;
 mod token;
 mod trust_root;
 mod verify;
@@ -57,6 +58,7 @@ pub enum Command {
     Diff(diff::Arguments),
     Query(query::Arguments),
     Search(search::Arguments),
+    Tail(tail::Arguments),
     Explain(explain::Arguments),
     Export(export::Arguments),
     View(view::Arguments),
@@ -133,6 +135,7 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Diff(arguments) => diff::run(&arguments),
         Command::Query(arguments) => query::run(arguments, context).await,
         Command::Search(arguments) => search::run(arguments, context).await,
+        Command::Tail(arguments) => tail::run(arguments, context).await,
         Command::Explain(arguments) => explain::run(arguments, context).await,
         Command::Export(arguments) => export::run(arguments, context).await,
         Command::View(arguments) => view::run(arguments, context).await,

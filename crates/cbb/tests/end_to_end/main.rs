@@ -28,4 +28,5 @@ mod robot_faults;
 mod robot_session;
 mod simulation;
 mod site_scope;
+mod stream;
 mod transparency;

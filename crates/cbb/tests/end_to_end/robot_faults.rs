@@ -19,7 +19,7 @@ pub fn copy_directory(source: &Path, destination: &Path) {
 }
 
 /// Changes an option of `robot.toml` from its default.
-fn set_option(cluster: &TestCluster, name: &str, value: i64) {
+pub fn set_option(cluster: &TestCluster, name: &str, value: i64) {
     let path = cluster.get_path("cart/robot.toml");
     let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
     config["options"][name] = value.into();

@@ -91,8 +91,15 @@ impl TwoSites {
     async fn send_request(&self, method: Method, path: &str, body: &Value) -> (u16, bytes::Bytes) {
         let url = format!("http://{}{path}", get_loopback_address(&self.cluster, 0));
         let request = create_http_client().request(method, url).bearer_auth(&self.token);
-        let response = request.header("content-type", "application/json").body(body.to_string()).send().await.unwrap();
-        (response.status().as_u16(), response.bytes().await.unwrap())
+        let request = request.header("content-type", "application/json").body(body.to_string());
+        let (mut response, mut bytes) = (request.send().await.unwrap(), Vec::new());
+        // An event stream has no end, so it is read until it has caught up.
+        while !(path.starts_with("/v1/stream") && String::from_utf8_lossy(&bytes).contains(r#""has_more":false"#))
+            && let Some(chunk) = response.chunk().await.unwrap()
+        {
+            bytes.extend(chunk);
+        }
+        (response.status().as_u16(), bytes.into())
     }
 
     async fn post_json(&self, path: &str, body: Value) -> Value {
@@ -136,7 +143,8 @@ impl TwoSites {
     /// Returns each query string and body that some route might answer with data of `depot`.
     fn list_requests(&self, method: &Method) -> Vec<(&'static str, Value)> {
         if method == Method::GET {
-            let queries = ["", "?site=plant", "?evidence=true", "?evidence=true&robot=leaver", "?id=1"];
+            let from = "?from=2020-01-01T00:00:00Z";
+            let queries = ["", from, "?site=plant", "?evidence=true", "?evidence=true&robot=leaver", "?id=1"];
             return queries.map(|query| (query, Value::Null)).into();
         }
         let mut selection = self.selection.clone();

@@ -115,6 +115,11 @@ async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Identi
     ))
 }
 
+/// Fails unless the credential of a request that is still open would be accepted now.
+pub(crate) async fn repeat_authentication(state: &AppState, headers: &HeaderMap) -> Result<(), HttpError> {
+    identify_caller(state, headers).await?.1.map_or(Ok(()), Err)
+}
+
 fn build_principal(token: &AccessToken) -> Principal {
     let (name, role, sites) = match &token.grant {
         Grant::Api { role, sites } => (token.name.clone(), *role, sites.clone()),

@@ -36,6 +36,7 @@ mod server;
 mod sites;
 mod state;
 mod status;
+mod stream;
 mod tokens;
 pub mod workbench;
 
@@ -96,6 +97,7 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         salvage::build_routes(),
         sites::build_routes(),
         status::build_routes(),
+        stream::build_routes(),
         tokens::build_routes(),
         workbench::build_routes(),
     ];

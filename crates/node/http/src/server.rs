@@ -68,9 +68,13 @@ impl HttpServer {
         // A socket's events are polled by the runtime in which it is created.
         let listener = self.runtime.spawn(TcpListener::bind(address)).await.expect("binding does not panic");
         let listener = listener.map_err(|error| NodeConfigError::for_listener(key, address, error))?;
-        let attached_router = self.router.clone();
-        let router = Router::new().fallback(async move |request: Request| match attached_router.get() {
-            Some(router) => router.clone().oneshot(request).await.into_response(),
+        let (attached_router, shutdown) = (self.router.clone(), self.shutdown.clone());
+        let router = Router::new().fallback(async move |mut request: Request| match attached_router.get() {
+            Some(router) => {
+                // An event stream has no end of its own for which a shutdown could wait.
+                request.extensions_mut().insert(shutdown);
+                router.clone().oneshot(request).await.into_response()
+            }
             None if request.uri().path() == "/health" => StatusCode::OK.into_response(),
             None => HttpError::unavailable("the node is starting").into_response(),
         });

@@ -49,6 +49,8 @@ pub(crate) struct Engine {
     open_slots: SlotPool,
     /// One for each part that is being sent.
     pub(crate) part_slots: SlotPool,
+    /// One for each open event stream.
+    pub(crate) stream_slots: SlotPool,
     memory_shortage: watch::Sender<()>,
     /// For each robot name, the last chain that was not registered in time. While it is still
     /// unregistered, no query waits for that robot.
@@ -128,6 +130,7 @@ impl QueryEngine {
             stats: Arc::default(),
             open_slots: SlotPool::new(options.max_open_queries),
             part_slots: SlotPool::new(PARTS_PER_OPEN_QUERY * options.max_open_queries),
+            stream_slots: SlotPool::new(crate::event_stream::MAX_OPEN_STREAMS),
             memory_shortage: watch::Sender::new(()),
             overdue_chains: Mutex::default(),
             options: Arc::new(options),
@@ -316,7 +319,7 @@ impl ScopedEngine {
         }
     }
 
-    fn create_session(&self, is_state_confirmed: bool, is_last_attempt: bool) -> Session {
+    pub(crate) fn create_session(&self, is_state_confirmed: bool, is_last_attempt: bool) -> Session {
         let Engine { cluster, replica, options, stats, .. } = &*self.0;
         let (platform, sites) = (cluster.platform.clone(), self.1.clone());
         let state = if is_state_confirmed { cluster.control.get_state() } else { replica.get_provisional_state() };

@@ -13,6 +13,7 @@ use cbb_stitch::Verdicts;
 use cbb_storage::Store;
 
 use crate::count_service::CountMatches;
+use crate::event_stream::ScanLeaves;
 use crate::expired_copies::CountCopies;
 use crate::irregularities::FindIrregularities;
 use crate::messages::{
@@ -63,6 +64,7 @@ pub(crate) fn register_handlers(
         Ok(read.count_entries(&service.store).await?)
     });
     handlers.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });
+    handlers.register_quorum_read(mesh, |service, read: ScanLeaves| async move { service.scan_leaves(read).await });
     handlers.register_quorum_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
     handlers.register_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
     handlers.register_read(

@@ -20,7 +20,7 @@ use crate::{HttpClient, LogError, ProofRequest, Stats, attestation, records, seq
 
 /// A node's part in the transparency log. Clones share it.
 #[derive(Clone)]
-pub struct Transparency(Arc<Context>);
+pub struct Transparency(pub(crate) Arc<Context>);
 
 impl Transparency {
     /// Starts the tasks of the log. `http` is used only if witnesses or timestamps are configured.

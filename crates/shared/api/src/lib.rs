@@ -25,6 +25,7 @@ pub mod robots;
 pub mod salvage;
 pub mod sites;
 pub mod status;
+pub mod stream;
 pub mod warnings;
 pub mod window;
 pub mod workbench;

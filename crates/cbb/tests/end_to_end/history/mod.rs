@@ -19,6 +19,7 @@ mod retention;
 mod rollback_before_adoption;
 mod salvage;
 mod seaweed;
+mod stream_gaps;
 mod tiers;
 mod unreadable;
 mod unreadable_answers;

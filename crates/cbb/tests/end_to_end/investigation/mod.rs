@@ -10,7 +10,7 @@ mod failover;
 mod late_fork;
 mod limits;
 mod location;
-mod moves;
+pub mod moves;
 mod parts;
 mod query;
 mod replicas;

@@ -22,7 +22,7 @@ async fn separate_intervals() {
     wait_until("the intervals have ended", async || (Timestamp::now() > end).then_some(())).await;
 }
 
-async fn move_cart(cluster: &TestCluster, site: &str) {
+pub async fn move_cart(cluster: &TestCluster, site: &str) {
     separate_intervals().await;
     cluster.run(&format!("robot move cart --site {site}")).await.assert_success();
     separate_intervals().await;

@@ -1,0 +1,169 @@
+//! `cbb tail`: prints matching events as they are saved.
+
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context as _;
+use cbb_api::stream::{ReceivedBatch, StreamReader, StreamRequest};
+use serde::Deserialize;
+use tokio::time::Instant;
+
+use super::query::table::{EventTable, Rows};
+use crate::context::Context;
+use crate::exit::{BadInput, CommandResult, ExitStatus};
+use crate::output::escape_control_characters;
+
+/// A cursor that has passed no event is written at this interval.
+const CURSOR_INTERVAL: Duration = Duration::from_secs(5);
+/// A delay is reported once it has lasted this long.
+const DELAY_WARNING_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+enum Format {
+    /// Aligned columns for people
+    #[default]
+    Table,
+    /// One JSON object per event
+    Jsonl,
+}
+
+/// Print matching events as they are saved, late backlog included
+///
+/// Each event arrives at least once, also across failures of nodes. The stream starts at the cursor
+/// of --cursor-file if that file exists, otherwise at --from, and otherwise now. What it cannot
+/// deliver is reported on stderr, and makes the exit status 3.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  cbb tail --site plant --urgent
+  cbb tail --type collision --field 'speed>0.5' --format jsonl --cursor-file collisions.cursor
+  cbb tail --robot cart-0412 --from 2027-01-08T14:00:00Z --exit-when-idle 5")]
+pub struct Arguments {
+    /// Only this site [default: every site that you may read]
+    #[arg(long)]
+    site: Option<String>,
+    /// Only this robot; may repeat
+    #[arg(long = "robot", value_name = "NAME")]
+    robots: Vec<String>,
+    /// Only events of this type; may repeat
+    #[arg(long = "type", value_name = "TYPE")]
+    types: Vec<String>,
+    /// The event is flagged as urgent
+    #[arg(long)]
+    urgent: bool,
+    /// The payload is JSON with this field: PATH, or PATH then =, !=, <, <=, >, >= or ~ and a value; may repeat
+    #[arg(long = "field", value_name = "CONDITION")]
+    fields: Vec<String>,
+    /// Start with the events that were saved at this time, whenever they happened
+    #[arg(long, value_name = "TIME")]
+    from: Option<String>,
+    /// Continue from the cursor in this file, and update it after the events are printed
+    #[arg(long, value_name = "FILE")]
+    cursor_file: Option<PathBuf>,
+    /// Exit once the stream has caught up and no event has matched for this long
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    exit_when_idle: Option<Duration>,
+    /// The output format
+    #[arg(long, value_enum, default_value_t)]
+    format: Format,
+}
+
+fn parse_seconds(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    seconds.ok_or_else(|| "expected a number of seconds, 0 or more".to_owned())
+}
+
+/// Returns the cursor in `path`, unless the file is absent or empty.
+fn read_cursor(path: &Path) -> Result<Option<String>, BadInput> {
+    match std::fs::read_to_string(path) {
+        Ok(text) => Ok(Some(text.trim().to_owned()).filter(|cursor| !cursor.is_empty())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(BadInput::new(format!("cannot read --cursor-file {}: {error}", path.display()))),
+    }
+}
+
+/// Replaces `path` atomically. If stdout is a file, a power loss must not keep the cursor and lose the lines before it.
+fn write_cursor(path: &Path, cursor: &str) -> anyhow::Result<()> {
+    let output = std::fs::File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if output.metadata()?.is_file() {
+        output.sync_data().context("cannot sync standard output")?;
+    }
+    cbb_api::write_secret_file(path, format!("{cursor}\n").as_bytes())
+        .map_err(|error| BadInput::new(format!("cannot write --cursor-file {}: {error}", path.display())).into())
+}
+
+/// Writes batches to stdout.
+struct Printer {
+    format: Format,
+    shows_site: bool,
+    table: Option<EventTable>,
+}
+
+impl Printer {
+    fn print_batch(&mut self, batch: &ReceivedBatch) -> anyhow::Result<()> {
+        for gap in &batch.gaps {
+            eprintln!("gap: {}", escape_control_characters(&gap.message));
+        }
+        let text = match self.format {
+            Format::Jsonl => Vec::from_iter(batch.events.iter().flat_map(|event| [&event[..], b"\n"])).concat(),
+            Format::Table => self.format_table(batch)?.into_bytes(),
+        };
+        let mut stdout = io::stdout().lock();
+        stdout.write_all(&text)?;
+        Ok(stdout.flush()?)
+    }
+
+    fn format_table(&mut self, batch: &ReceivedBatch) -> anyhow::Result<String> {
+        #[derive(Deserialize)]
+        struct EventSite {
+            site: String,
+        }
+        let table = match &mut self.table {
+            Some(table) => table,
+            None => self.table.insert(EventTable::new(&batch.position.time_zone)?),
+        };
+        let mut rows = Rows::default();
+        for event in &batch.events {
+            let site = self.shows_site.then(|| serde_json::from_slice::<EventSite>(event)).transpose()?;
+            table.add_json_rows(event, site.map(|event| format!("site {}", event.site)).as_deref(), &mut rows)?;
+        }
+        Ok(table.format_rows(&rows))
+    }
+}
+
+fn warn_of_delay(delayed_count: usize) {
+    eprintln!("warning: the events of {delayed_count} shards or ranges are delayed until their replicas answer");
+}
+
+/// Runs the command.
+pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+    let Arguments { site, robots, types, urgent, fields, from, cursor_file, exit_when_idle, format } = arguments;
+    let cursor = cursor_file.as_deref().map(read_cursor).transpose()?.flatten();
+    let mut printer = Printer { format, shows_site: site.is_none(), table: None };
+    let request = StreamRequest { site, robots, types, fields, urgent, from, cursor };
+    let mut reader = StreamReader::new(context.create_client()?, request, exit_when_idle);
+
+    let (mut status, mut cursor_time, mut delay_warning_time) = (ExitStatus::Success, None::<Instant>, None);
+    loop {
+        let batch = reader.read_batch().await?;
+        printer.print_batch(&batch)?;
+        let (now, ReceivedBatch { events, gaps, position, is_idle }) = (Instant::now(), batch);
+        let is_cursor_due = is_idle || cursor_time.is_none_or(|time| now - time >= CURSOR_INTERVAL);
+        if let Some(path) = cursor_file.as_ref().filter(|_| !events.is_empty() || !gaps.is_empty() || is_cursor_due) {
+            write_cursor(path, &position.cursor)?;
+            cursor_time = Some(now);
+        }
+        if position.delayed_count == 0 {
+            delay_warning_time = Some(now + DELAY_WARNING_TIMEOUT);
+        } else if is_idle || delay_warning_time.take_if(|time| now >= *time).is_some() {
+            warn_of_delay(position.delayed_count);
+        }
+        if !gaps.is_empty() || (is_idle && position.delayed_count > 0) {
+            status = ExitStatus::Incomplete;
+        }
+        if is_idle {
+            return Ok(status);
+        }
+    }
+}

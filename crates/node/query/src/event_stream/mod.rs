@@ -1,0 +1,220 @@
+//! The event stream: every saved event that matches a filter, at least once, in the order of saving.
+//!
+//! The transparency log lists each shard's saved ranges, late backlog and salvage included. So a position in
+//! that log (`cursor`) is a reader's whole state, and any node continues from it.
+//!
+//! [`ScopedEngine::read_stream`] is the whole interface. For each shard, `shard_reader` lists the leaves after the
+//! cursor, `leaf_scan` finds their matches on one replica, and `delivery` evaluates those as a query does.
+
+mod cursor;
+mod delivery;
+mod leaf_scan;
+mod selection;
+mod shard_reader;
+
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_api::stream::{GapReason, StreamGap};
+use cbb_api::window::format_time;
+use cbb_control_state::ControlState;
+use cbb_evidence::Interval;
+use cbb_format::{Hash, NANOSECONDS_PER_SECOND, Pose};
+use cbb_transparency::{LogError, Transparency};
+use futures::StreamExt;
+
+pub use cursor::StreamCursor;
+pub(crate) use leaf_scan::ScanLeaves;
+pub use selection::StreamFilter;
+
+use self::cursor::MAX_PENDING_LEAVES;
+use self::selection::StreamSelection;
+use self::shard_reader::{ShardOutput, ShardReader};
+use crate::session::Session;
+use crate::{QueryError, ScopedEngine};
+
+/// The open streams of one node, above which only a user with less than an equal share gets another.
+pub(crate) const MAX_OPEN_STREAMS: usize = 128;
+/// The size of a batch's events. Each shard of a batch exceeds its share by a factor of about two, and one segment.
+const BATCH_BYTES: u64 = 4 << 20;
+/// Further shards take their turn in the next batch.
+const MAX_SHARDS_PER_BATCH: usize = 128;
+const MAX_CONCURRENT_SHARDS: usize = 32;
+/// A range is logged at most this long before its receipt, by the bounds of two nodes' clocks.
+const CLOCK_MARGIN_NS: i64 = 5 * NANOSECONDS_PER_SECOND;
+/// The log has an event at most this long after its receipt, unless the log has stalled.
+const LOG_DELAY_NS: i64 = 60 * NANOSECONDS_PER_SECOND;
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A saved event that matches the filter.
+#[derive(Clone, Debug)]
+pub struct StreamEvent {
+    /// The site at which the robot was at the event's time.
+    pub site: String,
+    pub robot: String,
+    pub sequence: u64,
+    pub hash: Hash,
+    pub zone: Option<String>,
+    pub pose: Option<Pose>,
+    /// The bounds of the true time, by the anchors that are saved so far.
+    pub interval: Interval,
+    /// One line with the fields of a query's event, and `site`.
+    pub json: Bytes,
+    hlc: u64,
+}
+
+/// The result of one read.
+#[derive(Debug)]
+pub struct StreamBatch {
+    pub events: Vec<StreamEvent>,
+    /// What the stream cannot deliver.
+    pub gaps: Vec<StreamGap>,
+    /// Follows `events` and `gaps`.
+    pub cursor: StreamCursor,
+    /// Whether the next read has work without a new entry in the log.
+    pub has_more: bool,
+    /// How many shards or ranges wait for replicas. The cursor keeps them, and later reads repeat them.
+    pub delayed_count: usize,
+}
+
+impl From<LogError> for QueryError {
+    fn from(error: LogError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl ScopedEngine {
+    /// Returns a guard that counts one open stream against this node's limit.
+    pub fn acquire_stream_slot(&self) -> Result<impl Send + Sync + use<>, QueryError> {
+        self.0.stream_slots.try_acquire(self.2).ok_or_else(|| {
+            QueryError::Overloaded(format!(
+                "this node has reached its limit of {MAX_OPEN_STREAMS} open streams, and this user an equal share; retry"
+            ))
+        })
+    }
+
+    /// Returns the cursor before the events that are received from `from_ns` on, or else from now on.
+    pub async fn create_stream_cursor(
+        &self,
+        log: &Transparency,
+        from_ns: Option<i64>,
+    ) -> Result<StreamCursor, QueryError> {
+        let state = self.start_stream_session().await?.state;
+        let Some(from_ns) = from_ns else {
+            return Ok(StreamCursor::new(&state, state.transparency.frontier.get_size(), log.get_time()));
+        };
+        let index = log.find_index_before(&state, from_ns.saturating_sub(CLOCK_MARGIN_NS)).await?;
+        // The first batch reports each rollback and restore since `from_ns`.
+        Ok(StreamCursor { gap_count: 0, ..StreamCursor::new(&state, index, from_ns) })
+    }
+
+    /// Fails if `filter` names a site or a robot that the caller cannot read, or no read can continue from `cursor`.
+    pub async fn check_stream(
+        &self,
+        log: &Transparency,
+        filter: &StreamFilter,
+        cursor: &StreamCursor,
+    ) -> Result<(), QueryError> {
+        let session = self.start_stream_session().await?;
+        cursor.check_fleet(&session.state)?;
+        account_for_lost_history(log, &session.state, &mut cursor.clone()).await?;
+        filter.check_names(&session)
+    }
+
+    /// Returns the next events after `cursor` that match `filter`. An error leaves `cursor` valid.
+    pub async fn read_stream(
+        &self,
+        log: &Transparency,
+        filter: &StreamFilter,
+        cursor: &StreamCursor,
+    ) -> Result<StreamBatch, QueryError> {
+        let session = self.start_stream_session().await?;
+        let (state, mut cursor) = (&*session.state, cursor.clone());
+        cursor.check_fleet(state)?;
+        let mut gaps = Vec::from_iter(account_for_lost_history(log, state, &mut cursor).await?);
+
+        let selection = StreamSelection::new(&session, filter);
+        cursor.advance_to_head(state, &selection.list_shards(state));
+        let due_leaves = cursor.take_due_leaves(session.get_time());
+        let shards = Vec::from_iter(cursor.shards.drain(..cursor.shards.len().min(MAX_SHARDS_PER_BATCH)));
+        let (mut events, mut has_more, mut delayed_count) = (Vec::new(), !cursor.shards.is_empty(), 0);
+        let reader = ShardReader {
+            session: &session,
+            log,
+            selection: &selection.into(),
+            min_receipt_ns: cursor.min_receipt_ns,
+            max_bytes: BATCH_BYTES / shards.len().max(1) as u64,
+            free_pending_count: AtomicUsize::new(MAX_PENDING_LEAVES - cursor.pending.len() - due_leaves.len()),
+        };
+        let reads = Vec::from_iter(shards.into_iter().map(|(shard, position)| reader.read_shard(shard, position)));
+        let retries = Vec::from_iter(due_leaves.into_iter().map(|leaf| reader.retry_leaf(leaf)));
+        let (retry_outputs, outputs): (Vec<ShardOutput>, Vec<ShardOutput>) = futures::join!(
+            futures::stream::iter(retries).buffered(MAX_CONCURRENT_SHARDS).collect(),
+            futures::stream::iter(reads).buffered(MAX_CONCURRENT_SHARDS).collect()
+        );
+        for output in retry_outputs.into_iter().chain(outputs) {
+            has_more |= output.remainder.is_some() && !output.is_delayed;
+            delayed_count += usize::from(output.is_delayed);
+            events.extend(output.events);
+            gaps.extend(output.gaps);
+            cursor.shards.extend(output.remainder);
+            cursor.pending.extend(output.pending);
+        }
+        delayed_count += cursor.pending.iter().filter(|leaf| !leaf.is_reported).count();
+        events.sort_by_key(|event| event.hlc);
+        Ok(StreamBatch { events, gaps, cursor, has_more, delayed_count })
+    }
+
+    /// Returns when the log has an entry after `cursor`, or after `timeout`.
+    pub async fn wait_for_stream(&self, cursor: &StreamCursor, timeout: Duration) {
+        let mut states = self.0.cluster.control.subscribe();
+        let growth = states.wait_for(|state| state.transparency.frontier.get_size() != cursor.next_index);
+        let _ = tokio::time::timeout(timeout, growth).await;
+    }
+
+    /// Returns a session on the latest committed state. An older state could pass for a rollback, and
+    /// would leave a reader of a node that is cut off without events.
+    async fn start_stream_session(&self) -> Result<Session, QueryError> {
+        let (mut session, control) = (self.start_lookup_session().await, &self.0.cluster.control);
+        // The log also grows while a gap is open, during which no state counts as confirmed.
+        if !session.is_state_confirmed {
+            let confirmation = tokio::time::timeout(CONFIRMATION_TIMEOUT, control.confirm_version()).await;
+            if !matches!(confirmation, Ok(Ok(_))) {
+                return Err(QueryError::Unavailable("no leader confirms this node's transparency log".into()));
+            }
+            session = self.create_session(true, true);
+        }
+        match session.state.transparency.is_suspended() {
+            true => Err(QueryError::Unavailable("the transparency log has not resumed since the restore".into())),
+            false => Ok(session),
+        }
+    }
+}
+
+/// Returns the gap if the cluster was rolled back or restored since `cursor`. If the log's indexes have then been
+/// used again, moves `cursor` back to the entries that both histories have.
+async fn account_for_lost_history(
+    log: &Transparency,
+    state: &ControlState,
+    cursor: &mut StreamCursor,
+) -> Result<Option<StreamGap>, QueryError> {
+    let mut losses = state.list_overlapping_gaps(cursor.min_receipt_ns, i64::MAX);
+    losses.retain(|loss| loss.id > cursor.gap_count);
+    let mut periods = Vec::from_iter(losses.iter().map(|loss| (loss.from, loss.to)));
+    if !cursor.is_in_history(state) {
+        // The other history's rounds are all later than the cursor.
+        cursor.rewind_to(log.find_index_before(state, cursor.head.time).await?);
+        periods.push((cursor.head.time.saturating_sub(LOG_DELAY_NS), None));
+        let restoration = state.restorations.last().filter(|_| !cursor.has_origin_of(state));
+        periods.extend(restoration.map(|restoration| (restoration.backup_time, None)));
+    }
+    let Some(from_ns) = periods.iter().map(|(from, _)| *from).min() else { return Ok(None) };
+    let to_ns = periods.iter().map(|(_, to)| to.unwrap_or_else(|| log.get_time())).max();
+    let (from, to) = (format_time(from_ns.max(cursor.min_receipt_ns)), to_ns.map(format_time));
+    let message = format!(
+        "the cluster was restored or rolled back, so events that were saved from {from} to {} can be lost",
+        to.as_deref().unwrap_or_default()
+    );
+    Ok(Some(StreamGap { from: Some(from), to, ..StreamGap::new(GapReason::Restored, message) }))
+}
