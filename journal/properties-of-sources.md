@@ -17,7 +17,7 @@ with what producers had recorded, under combined faults.
 
 ## Finds
 
-The first 100 seeds had 40 failures. No seed had an interval without its stamp. After the fixes, seeds 0 to 2,399 pass both tests, with the excuses below.
+The first 100 seeds had 40 failures. No seed had an interval without its stamp. After the fixes, seeds 0 to 2,399 passed both tests, with two excuses that [are now gone](losses-across-freezes-and-reboots.md).
 
 | Find | Kind | Fix |
 |---|---|---|
@@ -30,11 +30,8 @@ The first 100 seeds had 40 failures. No seed had an interval without its stamp. 
 
 ## Not fixed
 
-The checks excuse these, besides events of a source from before the robot can know the source, and those whose call has failed or never returned.
+The checks excuse these cases, besides events of a source from before the robot can know the source, and those whose call has failed or never returned.
 
-- A frozen library that the agent has stopped expecting delivers its backlog later. The declaration runs from the event to its entry, and so withdraws the coverage in between. A fix needs losses with an end, in
-  the protocol, the index and both verifiers.
-- If a relay is missing at a clean stop and the machine then reboots, the time until the reboot is covered. That is [deliberate](input-after-reboot.md) for a robot that is switched off, but the machine can have run on.
 - While a chain has a hole, the end of that span can move by a fraction of a millisecond as anchors arrive. A first segment that is lost with its connection can still be overtaken. Only prefixes without a hole count as final.
 - A stream whose first line arrives in parts gets the name of its process, and so does not stand for a required source. No stream is required in the runs.
 - A dead relay or required source stays lost while its forked child holds the socket, also after its replacement has started. The runs end such children with the faults.

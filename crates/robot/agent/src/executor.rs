@@ -278,8 +278,18 @@ impl RequestExecutor {
                 self.sources.set_input_timeout(timeout_ms.get(), arrival.earliest)
             }
             Command::CloseInput {} => self.sources.close_inputs(),
-            Command::ReportDroppedEvents { event_count: 0, age_ms: 0, earliest_ns: None } => {}
-            Command::ReportDroppedEvents { event_count, age_ms, earliest_ns } => {
+            Command::ReportDroppedEvents { event_count: 0, age_ms: 0, earliest_ns: None, .. } => {}
+            Command::ReportDroppedEvents {
+                event_count,
+                earliest_ns: Some(earliest_ns),
+                latest_ns: Some(latest_ns),
+                ..
+            } => {
+                let [start_time, end_time] = self.clock.convert_stamps(&self.robot, *earliest_ns, *latest_ns)?;
+                let source = self.sources.get_or_register_stream(None, arrival.earliest);
+                source.report_ended_loss(*event_count, start_time, end_time.max(0).cast_unsigned());
+            }
+            Command::ReportDroppedEvents { event_count, age_ms, earliest_ns, .. } => {
                 let start_time = self.convert_start_time(*earliest_ns, *age_ms, arrival)?;
                 let source = self.sources.get_or_register_stream(None, arrival.earliest);
                 source.report_loss(*event_count, start_time);

@@ -101,6 +101,9 @@ pub enum Command {
         /// When the first of them happened, in place of `age_ms`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         earliest_ns: Option<i64>,
+        /// When the last of them happened, if `earliest_ns` is given. The default is the present.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        latest_ns: Option<i64>,
     },
     /// Makes this connection a source that states its own watermark. It is answered once that is durable.
     RegisterSource(Box<RegistrationRequest>),

@@ -82,8 +82,11 @@ impl OfflineRobot {
         let clock_id = platform.clock.read_monotonic_clock_id();
         let source_file = SourceFile::open(directory.clone(), clock_id.clone());
         // No declaration can state a start on another monotonic clock, so the downtime becomes an unclean restart.
-        let has_unknown_downtime =
-            has_remote_source || (source_file.get_state().table.has_running_source() && !source_file.has_same_clock());
+        // A lost source is declared from the shutdown entry on, which needs a clock that is known to be new.
+        let table = &source_file.get_state().table;
+        let has_unknown_downtime = has_remote_source
+            || (table.has_running_source() && !source_file.has_same_clock())
+            || (table.has_lost_source() && clock_id.is_none());
         state.iter_mut().for_each(|state| state.has_unwritten_boot |= has_unknown_downtime && state.is_shut_down);
         let previous_watermark = state.as_ref().and_then(|state| state.last_watermark);
         let signing_key = match &state {

@@ -163,13 +163,14 @@ impl Robot {
         if event_count > 0 || !age.is_zero() {
             let age_ns = age.as_nanos().try_into().unwrap_or(i64::MAX);
             let start_time = self.get_monotonic_time().cast_signed() - age_ns;
-            self.shared.update_chain(|chain, _| chain.report_loss(SourceId::EMBEDDED, event_count, start_time));
+            self.shared.update_chain(|chain, _| chain.report_loss(SourceId::EMBEDDED, event_count, start_time, None));
         }
     }
 
     /// Declares an unknown number of events as lost from `monotonic_time` until now.
     pub fn report_loss_since(&self, monotonic_time: u64) {
-        self.shared.update_chain(|chain, _| chain.report_loss(SourceId::EMBEDDED, 0, monotonic_time.cast_signed()));
+        self.shared
+            .update_chain(|chain, _| chain.report_loss(SourceId::EMBEDDED, 0, monotonic_time.cast_signed(), None));
     }
 
     /// Adds a source that has no event before the monotonic time `start_time` less its `max_age_ms`, or resumes

@@ -41,7 +41,13 @@ impl Source {
     /// Declares `event_count` events as lost from `start_time` until now. An `event_count` of 0 is an unknown number.
     /// `start_time` is negative before the clock's start.
     pub fn report_loss(&self, event_count: u64, start_time: i64) {
-        self.shared.update_chain(|chain, _| chain.report_loss(self.id, event_count, start_time));
+        self.shared.update_chain(|chain, _| chain.report_loss(self.id, event_count, start_time, None));
+    }
+
+    /// Like [`Source::report_loss`], for events that happened no later than `end_time`. If those times are already
+    /// incomplete, the time since then stays covered.
+    pub fn report_ended_loss(&self, event_count: u64, start_time: i64, end_time: u64) {
+        self.shared.update_chain(|chain, _| chain.report_loss(self.id, event_count, start_time, Some(end_time)));
     }
 
     /// Like [`Source::report_loss`], for a relay of many senders. The missing span names the sender `name`.

@@ -3,11 +3,12 @@
 //! A source's watermark states that each of its earlier events is recorded or declared lost. The chain signs the
 //! minimum. A source that stops advancing is declared lost by name, so that the minimum advances without it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_format::{SourceDescription, SourceGuarantee, SourceList};
 use serde::{Deserialize, Serialize};
 
+use crate::lost_spans::LostSpans;
 use crate::{CLOCK_START_TIME, MAX_EVENT_DELAY, SourceError};
 
 /// How long a run waits for the sessions of the previous run, and for a silent producer. A client's lease is shorter.
@@ -109,6 +110,8 @@ struct Source {
     join_time: u64,
     /// The source can have events that the recorder has not read.
     has_backlog: bool,
+    /// The source has delivered all its events. It is absent only because it is required.
+    has_closed: bool,
 }
 
 impl Source {
@@ -123,8 +126,8 @@ impl Source {
     /// Whether the next run must know the source. A crash makes the span of any other source incomplete.
     fn is_stored(&self) -> bool {
         let Registration { role, session, .. } = &self.registration;
-        self.is_active()
-            && (*role != SourceRole::Producer || session.is_some() || matches!(self.state, State::Awaited { .. }))
+        let is_disconnected = matches!(self.state, State::Awaited { .. } | State::Absent);
+        self.is_active() && (*role != SourceRole::Producer || session.is_some() || is_disconnected)
     }
 
     fn get_guaranteed_time(&self) -> u64 {
@@ -154,6 +157,8 @@ pub(crate) struct SourceLoss {
     pub latest_event_time: Option<u64>,
     /// The loss is that of a closed input, for which the signed watermarks since `start_time` did not wait.
     pub can_precede_watermark: bool,
+    /// The source was already lost when the last run on an earlier monotonic clock stopped.
+    pub includes_downtime: bool,
 }
 
 /// One source in `sources.json`.
@@ -166,6 +171,15 @@ pub(crate) struct StoredSource {
     guaranteed_time: u64,
     /// The source was running, so its events can have continued after the recorder's end.
     is_running: bool,
+    /// The source is required, and has closed itself.
+    #[serde(default)]
+    has_closed: bool,
+}
+
+impl StoredSource {
+    fn is_lost(&self) -> bool {
+        !self.is_running && !self.has_closed
+    }
 }
 
 /// The part of the table that outlasts a run.
@@ -174,6 +188,8 @@ pub(crate) struct StoredTable {
     sources: Vec<StoredSource>,
     /// When each [`SourceRole::Input`] closed.
     closed_inputs: BTreeMap<String, u64>,
+    #[serde(default)]
+    lost_spans: LostSpans,
 }
 
 impl StoredTable {
@@ -182,12 +198,17 @@ impl StoredTable {
         let description =
             SourceDescription { name: name.into(), kind: "unknown".into(), ..SourceDescription::default() };
         let registration = Registration { description, role: SourceRole::Relay, session: None };
-        let source = StoredSource { registration, watermark: 0, guaranteed_time: 0, is_running: true };
+        let source =
+            StoredSource { registration, watermark: 0, guaranteed_time: 0, is_running: true, has_closed: false };
         Self { sources: vec![source], ..Self::default() }
     }
 
     pub fn has_running_source(&self) -> bool {
         self.sources.iter().any(|source| source.is_running)
+    }
+
+    pub fn has_lost_source(&self) -> bool {
+        self.sources.iter().any(StoredSource::is_lost)
     }
 }
 
@@ -209,6 +230,8 @@ pub(crate) struct SourceTable {
     required_names: Vec<String>,
     closed_inputs: BTreeMap<String, u64>,
     losses: Vec<SourceLoss>,
+    /// Each span was after the signed watermark when it was added, so it is incomplete even if a crash loses its declaration.
+    lost_spans: LostSpans,
     /// The chain's last watermark on this monotonic clock, or 0.
     signed_watermark: u64,
     is_list_changed: bool,
@@ -222,17 +245,22 @@ impl SourceTable {
         stored: StoredTable,
         restart: Restart,
         required_names: Vec<String>,
+        signed_watermark: u64,
         input_start_time: u64,
         now: u64,
     ) -> Self {
         let is_outdated = restart != Restart::Clean && stored != StoredTable::default();
         let mut table =
             Self { required_names, closed_inputs: stored.closed_inputs, is_list_changed: true, ..Self::default() };
-        table.revision = is_outdated.into();
+        (table.revision, table.signed_watermark) = (is_outdated.into(), signed_watermark);
         if restart == Restart::Reboot {
             table.closed_inputs.values_mut().for_each(|time| *time = input_start_time.max(CLOCK_START_TIME));
+        } else {
+            table.lost_spans = stored.lost_spans;
         }
-        for StoredSource { registration, watermark, guaranteed_time, is_running } in stored.sources {
+        let lost_sources = stored.sources.iter().filter(|source| restart == Restart::Reboot && source.is_lost());
+        let lost_names = BTreeSet::from_iter(lost_sources.map(|source| source.registration.description.name.clone()));
+        for StoredSource { registration, watermark, guaranteed_time, is_running, .. } in stored.sources {
             let watermark = match restart {
                 Restart::Clean => watermark.min(now),
                 Restart::Unclean => now,
@@ -255,6 +283,7 @@ impl SourceTable {
                 table.declare_loss(id, Some(now), now);
             }
         }
+        table.losses.iter_mut().for_each(|loss| loss.includes_downtime = lost_names.contains(&loss.name));
         table
     }
 
@@ -267,7 +296,15 @@ impl SourceTable {
 
     fn insert_source(&mut self, registration: Registration, state: State, watermark: u64, join_time: u64) -> SourceId {
         self.last_id += 1;
-        let source = Source { registration, state, watermark, promised_time: 0, join_time, has_backlog: false };
+        let source = Source {
+            registration,
+            state,
+            watermark,
+            promised_time: 0,
+            join_time,
+            has_backlog: false,
+            has_closed: false,
+        };
         self.sources.insert(SourceId(self.last_id), source);
         self.is_list_changed = true;
         SourceId(self.last_id)
@@ -319,6 +356,7 @@ impl SourceTable {
                 start_time,
                 latest_event_time: Some(now),
                 can_precede_watermark: true,
+                includes_downtime: false,
             });
         }
         // No watermark removes ended sources while the spool is full.
@@ -350,7 +388,9 @@ impl SourceTable {
             start_time: source.watermark,
             latest_event_time,
             can_precede_watermark: false,
+            includes_downtime: false,
         });
+        self.lost_spans.add_span(source.watermark.max(self.signed_watermark), now);
         source.watermark = source.watermark.max(now);
     }
 
@@ -424,6 +464,7 @@ impl SourceTable {
             return;
         };
         let (name, role) = (source.get_name().to_owned(), source.registration.role);
+        source.has_closed = true;
         match source.state {
             State::Silent { .. } => self.declare_loss(id, Some(now), now),
             _ => source.raise_watermark(now),
@@ -546,6 +587,15 @@ impl SourceTable {
         self.is_list_changed |= self.sources.len() != source_count;
     }
 
+    /// Notes that an unclean restart makes the times from `start_time` to `end_time` incomplete.
+    pub fn add_lost_span(&mut self, start_time: u64, end_time: u64) {
+        self.lost_spans.add_span(start_time, end_time);
+    }
+
+    pub fn get_lost_spans(&self) -> &LostSpans {
+        &self.lost_spans
+    }
+
     pub fn take_losses(&mut self) -> Vec<SourceLoss> {
         std::mem::take(&mut self.losses)
     }
@@ -602,8 +652,9 @@ impl SourceTable {
             watermark: source.watermark,
             guaranteed_time: source.get_guaranteed_time(),
             is_running: source.state != State::Absent,
+            has_closed: source.has_closed,
         };
         let sources = self.sources.values().filter(|source| source.is_stored()).map(convert_source).collect();
-        StoredTable { sources, closed_inputs: self.closed_inputs.clone() }
+        StoredTable { sources, closed_inputs: self.closed_inputs.clone(), lost_spans: self.lost_spans.clone() }
     }
 }

@@ -33,6 +33,10 @@ const LEASE_DURATION_NS: u64 = RESUME_TIMEOUT_NS / 2;
 /// marked as `queued`, so that the agent declares a loss if this process ends with further requests in its buffer.
 const CONGESTED_REQUEST_COUNT: usize = 32;
 const CONGESTED_BYTES: usize = 32 << 10;
+/// Dropped events that are further apart get separate reports, because the time between them can be covered.
+const MAX_DROP_GAP_NS: i64 = 500_000_000;
+/// Further dropped events extend the last report.
+const MAX_DROP_REPORT_COUNT: usize = 64;
 /// The number of types and sources whose unconfirmed retained events are tracked.
 const MAX_RETAINED_KEY_COUNT: usize = 1024;
 
@@ -71,8 +75,8 @@ pub struct ClientConnection<T> {
     next_request_id: u64,
     /// The requests whose callers are waiting, with their responses.
     awaited: Vec<(u64, Option<Response>)>,
-    /// The events that were lost and not yet reported, and when the first of them happened.
-    dropped_events: Option<(u64, i64)>,
+    /// The number of events that were lost and not yet reported, for each span of their times.
+    dropped_events: Vec<(u64, [i64; 2])>,
     /// The request id of each last retained event that the agent has not confirmed, or `None` if it is lost.
     unconfirmed_retained: BTreeMap<RetainedKey, Option<u64>>,
 
@@ -116,7 +120,7 @@ impl<T: Transport> ClientConnection<T> {
             is_backlog_stated: false,
             next_request_id: 0,
             awaited: Vec::new(),
-            dropped_events: None,
+            dropped_events: Vec::new(),
             unconfirmed_retained: BTreeMap::new(),
             registration,
             inputs: BTreeSet::new(),
@@ -159,7 +163,7 @@ impl<T: Transport> ClientConnection<T> {
 
     /// Whether the agent has answered everything but the registration and the watermarks.
     pub fn is_idle(&self) -> bool {
-        self.dropped_events.is_none() && self.unsent.iter().chain(&self.unanswered).all(|it| it.kind.is_automatic())
+        self.dropped_events.is_empty() && self.unsent.iter().chain(&self.unanswered).all(|it| it.kind.is_automatic())
     }
 
     pub(super) fn has_unsent_request(&self) -> bool {
@@ -269,7 +273,10 @@ impl<T: Transport> ClientConnection<T> {
     /// Reports `event_count` events as lost since `age` before `start_time`, or else before this call.
     pub fn report_loss(&mut self, event_count: u64, start_time: Option<u64>, age: Duration) {
         let now = self.renew_lease();
-        self.count_dropped_events(event_count, subtract_age(start_time.unwrap_or(now).min(now), age));
+        self.count_dropped_events(
+            event_count,
+            [subtract_age(start_time.unwrap_or(now).min(now), age), now.cast_signed()],
+        );
         self.exchange_messages();
     }
 
@@ -338,33 +345,36 @@ impl<T: Transport> ClientConnection<T> {
     ) -> Result<u64, AgentError> {
         // A full buffer must not refuse the command that waits until it is delivered.
         if self.unsent_bytes >= if times.is_some() { SEND_BUFFER_BYTES } else { 2 * SEND_BUFFER_BYTES } {
-            times.inspect(|[earliest, _]| self.count_dropped_events(1, *earliest));
+            times.inspect(|times| self.count_dropped_events(1, *times));
             return Err(AgentError::SendBufferFull { limit_bytes: SEND_BUFFER_BYTES });
         }
         self.enqueue_drop_report();
         Ok(self.push_request(request, kind, times))
     }
 
-    fn count_dropped_events(&mut self, event_count: u64, start_time: i64) {
-        let (count, first_time) = self.dropped_events.unwrap_or((0, start_time));
-        self.dropped_events = Some((count.saturating_add(event_count), first_time.min(start_time)));
+    fn count_dropped_events(&mut self, event_count: u64, [earliest, latest]: [i64; 2]) {
+        let is_full = self.dropped_events.len() >= MAX_DROP_REPORT_COUNT;
+        match self.dropped_events.last_mut() {
+            Some((count, [start, end])) if is_full || earliest.max(*start) - latest.min(*end) <= MAX_DROP_GAP_NS => {
+                (*count, *start, *end) = (count.saturating_add(event_count), earliest.min(*start), latest.max(*end));
+            }
+            _ => self.dropped_events.push((event_count, [earliest, latest])),
+        }
     }
 
     /// Counts the events that are lost because the agent never executes `request`.
     fn count_lost_request(&mut self, request: &Request) {
         match (&request.kind, request.times) {
-            (RequestKind::Event, Some([earliest, _])) => self.count_dropped_events(1, earliest),
-            (RequestKind::DropReport(event_count), Some([earliest, _])) => {
-                self.count_dropped_events(*event_count, earliest)
-            }
+            (RequestKind::Event, Some(times)) => self.count_dropped_events(1, times),
+            (RequestKind::DropReport(event_count), Some(times)) => self.count_dropped_events(*event_count, times),
             _ => {}
         }
     }
 
     fn enqueue_drop_report(&mut self) {
-        if let Some((event_count, start_time)) = self.dropped_events.take() {
-            let command = Command::ReportDroppedEvents { event_count, age_ms: 0, earliest_ns: None };
-            self.push_request(&command, RequestKind::DropReport(event_count), Some([start_time; 2]));
+        for (event_count, times) in std::mem::take(&mut self.dropped_events) {
+            let command = Command::ReportDroppedEvents { event_count, age_ms: 0, earliest_ns: None, latest_ns: None };
+            self.push_request(&command, RequestKind::DropReport(event_count), Some(times));
         }
     }
 
@@ -493,7 +503,7 @@ impl<T: Transport> ClientConnection<T> {
         while let (unsent_count, Some(request)) = (self.unsent.len(), self.unsent.front_mut()) {
             if self.written_bytes == 0 {
                 let is_queued = unsent_count > 1
-                    || self.dropped_events.is_some()
+                    || !self.dropped_events.is_empty()
                     || self.unanswered.len() >= CONGESTED_REQUEST_COUNT
                     || self.unanswered.iter().map(|it| it.length).sum::<usize>() + request.length >= CONGESTED_BYTES;
                 let stated = request.write_line_start(&mut self.line_start, self.time_format, is_queued, &*self.clock);

@@ -48,7 +48,7 @@ pub(super) struct Request {
     pub line: Vec<u8>,
     /// The length of `line`, which is freed once it is written.
     pub length: usize,
-    /// The earliest and the latest monotonic time of the first event. They are negative before the clock's start.
+    /// The earliest and the latest monotonic time of the events. They are negative before the clock's start.
     pub times: Option<[i64; 2]>,
 }
 
@@ -76,10 +76,12 @@ impl Request {
             (RequestKind::Advance(time), _) => {
                 write_field("age_ms", &get_age_ns(time.cast_signed()).div_ceil(1_000_000))
             }
-            (RequestKind::DropReport(_), Some([earliest, _])) => {
-                match has_stamp {
-                    true => write_field("earliest_ns", &earliest),
-                    false => write_field("age_ms", &get_age_ns(earliest).div_ceil(1_000_000)),
+            (RequestKind::DropReport(_), Some([earliest, latest])) => {
+                if has_stamp {
+                    write_field("earliest_ns", &earliest);
+                    write_field("latest_ns", &latest);
+                } else {
+                    write_field("age_ms", &get_age_ns(earliest).div_ceil(1_000_000));
                 }
                 return None;
             }

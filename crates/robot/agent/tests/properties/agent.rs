@@ -155,10 +155,6 @@ impl Agent {
         self.0.is_stopping.store(true, Ordering::Relaxed);
     }
 
-    pub fn is_stopping(&self) -> bool {
-        self.0.is_stopping.load(Ordering::Relaxed)
-    }
-
     pub fn has_exited(&self) -> bool {
         self.0.has_exited.load(Ordering::Relaxed)
     }

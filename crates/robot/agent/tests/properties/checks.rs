@@ -1,13 +1,11 @@
 //! Compares the evaluator's answers with the producers' logs.
 
-use std::ops::Range;
-
 use cbb_evidence::{
-    Answer, DecodeOptions, DecodedRobot, Event, EvidenceHeader, EvidenceSegment, FindingRecord, Incomplete, Reason,
-    RobotEvidence, Selection, SiteRecord, assemble_unordered, decode_robot,
+    Answer, DecodeOptions, DecodedRobot, Event, EvidenceHeader, EvidenceSegment, Incomplete, Reason, RobotEvidence,
+    Selection, SiteRecord, assemble_unordered, decode_robot,
 };
+use cbb_format::FleetId;
 use cbb_format::system::SystemEvent;
-use cbb_format::{FindingKind, FleetId};
 
 use crate::clock::SECOND;
 use crate::producer::EVENT_TYPE;
@@ -102,9 +100,7 @@ impl History {
                         return Err(format!("soundness: a covered instant lacks {}", self.format_event(index)));
                     }
                 }
-                let is_withdrawal = |span: &&Incomplete| {
-                    !contains_span(&previous_spans, span.from, self.find_late_return(span).unwrap_or(span.to))
-                };
+                let is_withdrawal = |span: &&Incomplete| !contains_span(&previous_spans, span.from, span.to);
                 if let Some(span) = summary.incomplete.iter().find(is_withdrawal) {
                     let previous = previous_spans.iter().map(|&(from, to)| [from, to].map(|it| self.format_time(it)));
                     return Err(format!(
@@ -117,26 +113,13 @@ impl History {
                 if summary.incomplete.iter().all(|span| span.reason != Reason::BacklogPending) {
                     previous_spans = spans;
                 }
-                let is_of_late_return = |finding: &FindingRecord| {
-                    finding.kind == FindingKind::WatermarkViolation
-                        && self.freezes_with_backlog.iter().any(|(name, _)| finding.detail.contains(name))
-                };
-                match summary.findings.iter().find(|finding| !is_of_late_return(finding)) {
+                match summary.findings.first() {
                     Some(finding) => Err(format!("finding: an honest robot has {finding:?}")),
                     None => Ok(()),
                 }
             })?;
         }
         Ok(())
-    }
-
-    /// Returns when a source of `span` was frozen within it, if the source then delivered its backlog after the agent
-    /// can have stopped expecting it. See `known_issue_backlog_of_a_frozen_producer_withdraws_later_coverage`.
-    fn find_late_return(&self, span: &Incomplete) -> Option<i64> {
-        let is_in_span = |(name, freeze): &&(&str, Range<i64>)| {
-            span.sources.contains(*name) && span.from <= freeze.start && freeze.start <= span.to
-        };
-        self.freezes_with_backlog.iter().rfind(is_in_span).map(|(_, freeze)| freeze.start)
     }
 
     /// Checks that each instant of a healthy period is covered by what the cluster has saved 2 s later.

@@ -1,13 +1,12 @@
 //! The robot's programs, which keep the contract of `docs/integration.md` and log each of their events.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_agent::messages::EventRequest;
 use cbb_agent::{AgentError, ClientConnection, Transport};
-use cbb_client::{Event, RESUME_TIMEOUT_NS, Registration, SourceRole};
+use cbb_client::{Event, Registration, SourceRole};
 use cbb_format::{SourceDescription, SourceGuarantee};
 use cbb_platform::Clock;
 use rand::rngs::StdRng;
@@ -56,8 +55,6 @@ struct Process {
     connection: Option<ClientConnection<Socket>>,
     clock: Arc<BootClock>,
     poll_time: i64,
-    /// The true time of the last step in which the process was not frozen.
-    run_time: i64,
     /// The end of a stream's line whose start is written.
     unwritten_bytes: Vec<u8>,
     /// The event whose call returns once the process continues.
@@ -78,8 +75,6 @@ pub struct Producer {
     pub call_freeze_ns: Option<i64>,
     /// Whether the robot expects this relay also while it has no process.
     pub is_expected: bool,
-    /// Each freeze after which the agent may not expect the process, and the library has events or a drop report.
-    pub freezes_with_backlog: Vec<Range<i64>>,
     process: Option<Process>,
     child_sockets: Vec<Socket>,
     /// The true time at which the process started.
@@ -100,7 +95,6 @@ impl Producer {
             resume_time: 0,
             call_freeze_ns: None,
             is_expected: false,
-            freezes_with_backlog: Vec::new(),
             process: None,
             child_sockets: Vec::new(),
             start_time: 0,
@@ -139,7 +133,6 @@ impl Producer {
             connection,
             clock,
             poll_time: 0,
-            run_time: self.start_time,
             unwritten_bytes: Vec::new(),
             interrupted_index: None,
         });
@@ -189,13 +182,6 @@ impl Producer {
         }
         if is_frozen {
             return;
-        }
-        let freeze = std::mem::replace(&mut process.run_time, now)..now;
-        let is_disconnected = process.socket.get_stream().lock().is_closed_by_agent;
-        if freeze.end - freeze.start >= if is_disconnected { 500 * MILLISECOND } else { RESUME_TIMEOUT_NS as i64 }
-            && process.connection.as_ref().is_some_and(|connection| !connection.is_idle())
-        {
-            self.freezes_with_backlog.push(freeze);
         }
         process.socket.get_stream().lock().delayed_write_count = None;
         process.interrupted_index.take().inspect(|&index| log[index].is_promised = true);

@@ -23,7 +23,6 @@ use crate::producer::{Exit, Kind, LoggedEvent, Producer};
 use crate::socket::Listener;
 
 pub const SITE: &str = "plant";
-const RELAY_NAME: &str = "relay";
 const STEP_NS: i64 = 10 * MILLISECOND;
 const FAULT_PHASE_NS: i64 = 25 * SECOND;
 /// The longest fault, a source's timeouts and a reconnect all end within this time.
@@ -85,8 +84,6 @@ pub struct History {
     pub healthy_periods: [Range<i64>; 2],
     /// How much the producers' `max_age_ms` exceeds the default.
     pub extra_age_ns: i64,
-    /// [`Producer::freezes_with_backlog`] of each producer, with its name.
-    pub freezes_with_backlog: Vec<(&'static str, Range<i64>)>,
     /// One line for each fault and each start of a process.
     pub trace: Vec<String>,
 }
@@ -107,10 +104,6 @@ struct Simulation {
     trace: Vec<String>,
     /// The machine reboots once its agent has exited.
     is_rebooting: bool,
-    /// Since when the agent has stopped with a missing relay, until the next run has started.
-    relay_stop_time: Option<i64>,
-    /// The periods from such a stop to the next start of the operating system.
-    downtimes: Vec<Range<i64>>,
     /// The true times at which the present faults end.
     power_on_time: i64,
     agent_start_time: i64,
@@ -128,7 +121,7 @@ pub async fn simulate_robot(seed: u64) -> History {
     let kinds = [
         ("planner", Kind::Library { max_age_ms: 500 }),
         ("camera", Kind::Library { max_age_ms }),
-        (RELAY_NAME, Kind::Relay),
+        ("relay", Kind::Relay),
         ("logger", Kind::Stream),
     ];
     let producer_count = random.random_range(1..=kinds.len());
@@ -152,8 +145,6 @@ pub async fn simulate_robot(seed: u64) -> History {
         spool_segments: BTreeSet::new(),
         trace: Vec::new(),
         is_rebooting: false,
-        relay_stop_time: None,
-        downtimes: Vec::new(),
         power_on_time: 0,
         agent_start_time: 0,
         agent_resume_time: 0,
@@ -165,10 +156,6 @@ pub async fn simulate_robot(seed: u64) -> History {
     simulation
         .add_trace(format!("{:?}", simulation.agent.as_ref().and_then(Agent::get_robot).map(|it| it.get_status())));
     let [uploaded_segments, sealed_segments] = simulation.list_segments(robot.chains[0].id, start_instant);
-    for event in simulation.events.iter_mut().filter(|event| event.source == RELAY_NAME) {
-        // The robot counts as switched off then. See `known_issue_missing_relay_is_covered_from_a_stop_to_a_reboot`.
-        event.is_promised &= !simulation.downtimes.iter().any(|downtime| downtime.contains(&event.time));
-    }
     History {
         robot,
         node_keys: simulation.cluster.nodes.iter().flat_map(|node| node.public_keys.clone()).collect(),
@@ -178,9 +165,6 @@ pub async fn simulate_robot(seed: u64) -> History {
         period: start_time..simulation.true_clock.get_time(),
         healthy_periods,
         extra_age_ns: (max_age_ms - 500) * MILLISECOND * i64::from(kinds.iter().any(|(name, _)| *name == "camera")),
-        freezes_with_backlog: (simulation.producers.iter())
-            .flat_map(|producer| producer.freezes_with_backlog.iter().map(|freeze| (producer.name, freeze.clone())))
-            .collect(),
         trace: simulation.trace,
     }
 }
@@ -285,15 +269,6 @@ impl Simulation {
         if self.network_repair_time.take_if(|time| now >= *time).is_some() {
             self.cluster.set_all_node_states(HostState::Up);
         }
-        if let Some(agent) = self.agent.as_ref().filter(|agent| agent.is_stopping() || self.relay_stop_time.is_some())
-            && let Some(status) = agent.get_robot().map(|robot| robot.get_status())
-        {
-            if agent.is_stopping() && status.lost_sources.iter().any(|name| name == RELAY_NAME) {
-                self.relay_stop_time.get_or_insert(now);
-            } else if !agent.is_stopping() && status.spool_error.is_none() {
-                self.relay_stop_time = None;
-            }
-        }
         if self.agent.take_if(|agent| agent.has_exited()).is_some() {
             self.agent_start_time = now + self.draw_duration();
             self.add_trace("the agent has exited".into());
@@ -329,7 +304,6 @@ impl Simulation {
         self.disk = self.disk.cut_power(self.random.random());
         let (origin, drift_ppm) = (now + self.draw_duration() / 2, self.random.random_range(-150..=150));
         self.boot_clock = Arc::new(BootClock { true_clock: self.true_clock.clone(), origin, drift_ppm });
-        self.downtimes.extend(self.relay_stop_time.map(|time| time..origin));
         // No program records an event from before the start of its clock.
         self.power_on_time = origin + 3 * SECOND;
         self.agent_start_time = self.power_on_time;

@@ -104,7 +104,11 @@ async fn frozen_producer_stays_a_source_while_it_has_a_backlog() {
         execute_request(&machine, &mut executor, json!({"type": "pose", "queued": is_queued})).await;
         machine.run_for(18 * SECOND, &mut []).await;
         assert_eq!(machine.measure_coverage(&mut []).await == Coverage::Covered, !is_queued);
+        // The first event lies in the declared span. The second one is from after the producer can have become dormant.
         execute_request(&machine, &mut executor, json!({"type": "brake", "age_ms": 20_000})).await;
+        machine.run_for(SECOND, &mut []).await;
+        assert!(list_violating_sources(&machine).is_empty());
+        execute_request(&machine, &mut executor, json!({"type": "brake", "age_ms": 10_000})).await;
         machine.run_for(SECOND, &mut []).await;
         assert_eq!(list_violating_sources(&machine).is_empty(), is_queued);
     }
@@ -201,30 +205,97 @@ async fn client_awaits_the_last_responses_of_a_stopping_agent() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the span is no longer covered")]
-async fn known_issue_backlog_of_a_frozen_producer_withdraws_later_coverage() {
-    let (mut machine, mut client) = start_with_producer().await;
-    machine.stop_agent().await;
-    send_event(&mut client, &create_event("brake")).unwrap();
-    machine.start_agent();
-    machine.run_for(10 * SECOND, &mut []).await;
-    let time = machine.get_time();
-    assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Covered);
-    machine.run_for(SECOND, &mut [&mut client]).await;
-    assert!(!is_declared(&machine, time), "the span is no longer covered");
+async fn backlog_of_a_frozen_producer_leaves_later_coverage_final() {
+    for (is_crash, restart_count) in [(false, 0), (false, 2), (true, 0), (true, 2)] {
+        let (mut machine, mut client) = start_with_producer().await;
+        if is_crash {
+            // This event stays unanswered, so the library reports it as dropped.
+            send_event(&mut client, &create_event("stop")).unwrap();
+            machine.cut_power();
+        } else {
+            machine.stop_agent().await;
+        }
+        let event_time = machine.get_time();
+        send_event(&mut client, &create_event("brake")).unwrap();
+        machine.run_for(SECOND, &mut []).await;
+        machine.start_agent();
+        machine.run_for(10 * SECOND, &mut []).await;
+        let time = machine.get_time();
+        assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Covered);
+        for _ in 0..restart_count {
+            machine.stop_agent().await;
+            machine.start_agent();
+            machine.run_for(SECOND, &mut []).await;
+        }
+        machine.run_for(2 * SECOND, &mut [&mut client]).await;
+        assert_eq!((is_declared(&machine, time), list_violating_sources(&machine)), (false, vec![]));
+        assert_ne!(machine.get_coverage(event_time), Coverage::Covered);
+        assert_eq!(machine.get_robot().get_status().refused_event_count, u64::from(is_crash));
+
+        // The event has no lower bound, because no loss of its boot names a source or the last loss names none.
+        let entries = machine.list_sealed_entries();
+        let index = entries.iter().position(|entry| entry.event_type == "brake").unwrap();
+        assert_eq!(entries[index].header.flags.delay, cbb_format::EntryDelay::MAX);
+        let mut boot_entries = entries[..index].iter().filter(|entry| entry.header.boot == entries[index].header.boot);
+        let last_loss = boot_entries.rfind(|entry| matches!(entry.system_event, Some(SystemEvent::Loss { .. })));
+        assert!(last_loss.is_none_or(|entry| entry.source.is_empty()));
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the downtime is covered")]
-async fn known_issue_missing_relay_is_covered_from_a_stop_to_a_reboot() {
-    let mut machine = Machine::start();
-    let mut relay = machine.connect_client("can", SourceRole::Relay);
-    machine.run_for(SECOND, &mut [&mut relay]).await;
-    drop(relay);
-    machine.stop_agent().await;
-    machine.run_for(60 * SECOND, &mut []).await;
-    machine.reboot();
-    machine.start_agent();
-    // The loss of the relay reaches back only to the start of the new clock.
-    assert!(!machine.get_robot().get_status().follows_shutdown, "the downtime is covered");
+async fn event_or_report_that_reaches_beyond_an_ended_loss_is_a_violation() {
+    for mut request in [json!({"type": "brake"}), json!({"command": "report_dropped_events", "event_count": 1})] {
+        let (mut machine, _frozen_client) = start_with_producer().await;
+        let lost_time = machine.get_time() + 1_000_000_000;
+        machine.run_for(10 * SECOND, &mut []).await;
+        let time = machine.get_time();
+        assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Covered);
+        let mut executor = RequestExecutor::new(machine.get_robot().clone());
+        let registration = json!({"command": "register_source", "name": "log", "clock": "chain"});
+        execute_request(&machine, &mut executor, registration).await;
+        (request["earliest_ns"], request["latest_ns"]) = (lost_time.into(), time.into());
+        execute_request(&machine, &mut executor, request).await;
+        machine.run_for(SECOND, &mut []).await;
+        assert_eq!((is_declared(&machine, time), list_violating_sources(&machine)), (true, vec!["log".into()]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_that_is_lost_at_a_stop_stays_lost_until_after_a_reboot() {
+    for (role, is_required) in [(SourceRole::Relay, false), (SourceRole::Relay, true), (SourceRole::Producer, true)] {
+        for has_closed in [false, true] {
+            let mut machine = Machine::enroll(RobotOptions::default());
+            let directory =
+                cbb_client::RobotDirectory::new(&machine.platform, std::path::Path::new(machine::DIRECTORY));
+            let mut config = directory.read_config().unwrap();
+            config.required_sources.extend(is_required.then(|| "can".into()));
+            directory.write_config(&config).unwrap();
+            machine.start_agent();
+            // The end of a producer's connection closes the producer, so a lost one never starts.
+            if has_closed || role == SourceRole::Relay {
+                let mut client = machine.connect_client("can", role);
+                machine.run_for(SECOND, &mut [&mut client]).await;
+                if has_closed {
+                    client.send_command(&cbb_agent::messages::Command::CloseSource {}).unwrap();
+                    machine.run_for(SECOND, &mut [&mut client]).await;
+                }
+            }
+            machine.run_for(SECOND, &mut []).await;
+            machine.stop_agent().await;
+            machine.reboot();
+            machine.start_agent();
+            machine.run_for(2 * SECOND, &mut []).await;
+            // Only a loss from the time 0 reaches back beyond the start of the new clock.
+            let downtime_losses =
+                machine.list_sealed_entries().into_iter().filter_map(|entry| match entry.system_event {
+                    Some(SystemEvent::Loss { first_monotonic_time: 0, boot_count, .. }) => {
+                        Some((entry.source, boot_count))
+                    }
+                    _ => None,
+                });
+            let expected = Vec::from_iter((!has_closed).then(|| ("can".to_owned(), 1)));
+            assert_eq!(Vec::from_iter(downtime_losses), expected, "role={role:?}, is_required={is_required}");
+            assert!(machine.get_robot().get_status().follows_shutdown);
+        }
+    }
 }

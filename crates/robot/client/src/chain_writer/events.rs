@@ -97,9 +97,12 @@ impl ChainWriter {
             });
             self.schemas.set_current(source_id, event.event_type, schema);
         }
-        self.declare_late_event(event, source_id, earliest, update.latest, entry_time);
+        let is_in_ended_loss = self.is_in_ended_loss(earliest, update.latest);
+        if !is_in_ended_loss {
+            self.declare_late_event(event, source_id, earliest, update.latest, entry_time);
+        }
         self.event_delay = EntryDelay::from_nanoseconds(entry_time.cast_signed().abs_diff(earliest));
-        if event.redelivered {
+        if event.redelivered || (is_in_ended_loss && is_late(earliest, entry_time)) {
             self.remove_lower_bound(entry_time);
         }
         let token = self.append_located_event(event, update);
@@ -123,7 +126,8 @@ impl ChainWriter {
         }
         if !omissions.is_empty() {
             // The entry's own interval contains the event's time, unless the event is late.
-            self.add_loss(Some(source_id), 1, if update.is_late { earliest } else { update.latest.cast_signed() });
+            let start_time = if update.is_late { earliest } else { update.latest.cast_signed() };
+            self.add_loss(Some(source_id), 1, start_time, update.latest);
         }
         Ok(Receipt { sequence: token.sequence, token, is_partial: !omissions.is_empty() })
     }
@@ -227,7 +231,7 @@ impl ChainWriter {
             let other_zone = self.location.update_own_zone(&self.head.zone, zone, update);
             self.location.pending_zone = other_zone.or_else(|| Some(Name::from(zone)));
         }
-        self.add_loss(faulty_source, 1, earliest);
+        self.add_loss(faulty_source, 1, earliest, update.latest);
     }
 
     /// Returns a loss of `source_id`, or of the robot itself.
@@ -245,6 +249,7 @@ impl ChainWriter {
             event_count,
             start_time,
             end_time,
+            includes_downtime: false,
         }
     }
 
@@ -254,7 +259,7 @@ impl ChainWriter {
         let contradicted_time = self.sources.get_guaranteed_time(source_id).unwrap_or(u64::MAX).min(watermark);
         let is_contradiction = contradicted_time > 0
             && time < contradicted_time.cast_signed()
-            && !self.losses.is_declared(time, contradicted_time);
+            && !self.is_incomplete(time, contradicted_time);
         is_contradiction.then_some(watermark)
     }
 

@@ -18,6 +18,8 @@ pub(super) struct Loss {
     /// A monotonic time, which is negative before the clock's start.
     pub start_time: i64,
     pub end_time: u64,
+    /// A loss since the start of this monotonic clock also includes the time since the last entry of the earlier clock.
+    pub includes_downtime: bool,
 }
 
 #[derive(Default)]
@@ -44,6 +46,7 @@ impl LossLog {
         if index.is_some() {
             pending.contradicted_watermark = pending.contradicted_watermark.or(loss.contradicted_watermark);
         }
+        pending.includes_downtime |= loss.includes_downtime;
         pending.event_count = pending.event_count.saturating_add(loss.event_count);
         (pending.start_time, pending.end_time) =
             (pending.start_time.min(loss.start_time), pending.end_time.max(loss.end_time));

@@ -348,7 +348,10 @@ impl ChainWriter {
             if std::mem::take(&mut self.location.is_zone_unconfirmed) {
                 self.append_marker(&Event { event_type: system::UNCONFIRMED_ZONE, ..Event::default() });
             }
+            // After a reboot, a loss continues from this entry, so no time may pass since its last declaration.
+            self.entry_time = self.sources.iter_lost_names().next().map(|_| self.head.monotonic_time);
             self.append_system_event(&SystemEvent::Shutdown);
+            self.entry_time = None;
         }
         self.close_segment();
     }

@@ -13,7 +13,7 @@ use super::losses::Loss;
 use super::schemas::SchemaTable;
 use crate::source_file::SourceState;
 use crate::source_table::{Restart, SourceId, SourceTable};
-use crate::{Event, MAX_EVENT_DELAY};
+use crate::{CLOCK_START_TIME, Event, MAX_EVENT_DELAY};
 
 /// The shortest interval between two watermarks of an active robot. Each joins a seal that is due anyway.
 const WATERMARK_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,10 +38,14 @@ impl ChainWriter {
             (true, false) => Restart::Unclean,
             (false, _) => Restart::Reboot,
         };
-        let start_time = self.head.monotonic_time;
-        self.sources = SourceTable::restore(state.table, restart, required_names, self.input_start_time, start_time);
+        let (start_time, watermark) = (self.head.monotonic_time, self.previous_watermark.unwrap_or(0));
+        self.sources =
+            SourceTable::restore(state.table, restart, required_names, watermark, self.input_start_time, start_time);
+        if restart == Restart::Unclean {
+            self.sources.add_lost_span(self.previous_watermark.unwrap_or(self.input_start_time), start_time);
+        }
         self.schemas = SchemaTable::restore(state.schema_types, self.follows_shutdown);
-        self.sources.set_signed_watermark(self.previous_watermark.unwrap_or(0));
+        self.sources.set_signed_watermark(watermark);
         (self.first_watermark_time, self.poll_time) = (start_time, start_time);
         let list = self.sources.take_changed_list().unwrap_or_default();
         self.append_source_list(list);
@@ -83,17 +87,18 @@ impl ChainWriter {
                 loss.start_time.max(self.sources.get_signed_watermark())
             };
             let mut pending = self.create_loss(None, 0, start_time.min(now).cast_signed(), now);
-            pending.source = loss.name.into();
+            (pending.source, pending.includes_downtime) = (loss.name.into(), loss.includes_downtime);
             self.losses.add_loss(pending);
         }
     }
 
-    /// Counts `event_count` unknown events of the source as lost since `start_time`. Any of them can have named another
-    /// zone or schema. An `event_count` of 0 is an unknown number.
-    pub fn report_loss(&mut self, source_id: SourceId, event_count: u64, start_time: i64) {
-        self.location.add_loss(start_time.max(0).cast_unsigned(), self.clock.get_monotonic_time());
+    /// Counts `event_count` unknown events of the source as lost from `start_time` to `end_time`, or else to the present.
+    /// Any of them can have named another zone or schema. An `event_count` of 0 is an unknown number.
+    pub fn report_loss(&mut self, source_id: SourceId, event_count: u64, start_time: i64, end_time: Option<u64>) {
+        let now = self.clock.get_monotonic_time();
+        self.location.add_loss(start_time.max(0).cast_unsigned(), now);
         self.schemas.add_loss();
-        self.add_loss(Some(source_id), event_count, start_time);
+        self.add_loss(Some(source_id), event_count, start_time, end_time.unwrap_or(now));
     }
 
     /// Like [`ChainWriter::report_loss`], for a loss that the declaration attributes to `name`.
@@ -107,13 +112,28 @@ impl ChainWriter {
         }
     }
 
-    /// Counts a loss of `source_id`, or of the robot itself, for the next `cbb.overflow` entry.
-    pub(super) fn add_loss(&mut self, source_id: Option<SourceId>, event_count: u64, start_time: i64) {
+    /// Counts a loss of `source_id`, or of the robot itself, for the next `cbb.overflow` entry. The events happened from
+    /// `start_time` to `end_time`.
+    pub(super) fn add_loss(&mut self, source_id: Option<SourceId>, event_count: u64, start_time: i64, end_time: u64) {
         if !self.is_shut_down {
             let now = self.clock.get_monotonic_time();
+            let start_time = if self.is_in_ended_loss(start_time, end_time) { now.cast_signed() } else { start_time };
             let loss = self.create_loss(source_id, event_count, start_time.min(now.cast_signed()), now);
             self.losses.add_loss(loss);
         }
+    }
+
+    /// Whether the chain is already incomplete at the monotonic times from `earliest` to `latest`.
+    pub(super) fn is_incomplete(&self, earliest: i64, latest: u64) -> bool {
+        self.losses.is_declared(earliest, latest) || self.sources.get_lost_spans().contains_times(earliest, latest)
+    }
+
+    /// Whether the times from `earliest` to `latest` are incomplete, and a later time is covered. Every declaration
+    /// runs until its entry, so one of those times would withdraw that coverage. For example, a library wakes at
+    /// second 60 with an event of second 10, and was declared lost from second 9 to 15.
+    pub(super) fn is_in_ended_loss(&self, earliest: i64, latest: u64) -> bool {
+        let watermark = self.sources.get_signed_watermark();
+        latest < watermark && self.is_incomplete(earliest, latest) && !self.is_incomplete(earliest, watermark)
     }
 
     /// Appends the entries that declare `loss`. With `must_state_start`, a `cbb.loss` entry is among them even if the
@@ -122,11 +142,16 @@ impl ChainWriter {
         let origin =
             LossOrigin { source: &loss.source, contradicted_watermark: loss.contradicted_watermark }.to_string();
         let first_monotonic_time = loss.start_time.max(0).cast_unsigned();
-        let span_start_time = first_monotonic_time.min(self.head.monotonic_time);
+        // The span of a `cbb.loss` entry starts at the stated time, and that of an overflow entry at the head.
+        let span_start_time =
+            if must_state_start { first_monotonic_time } else { first_monotonic_time.min(self.head.monotonic_time) };
         let watermark = self.sources.get_signed_watermark();
         let is_retraction = span_start_time < watermark && !self.losses.is_declared(loss.start_time, watermark);
+        let boot_count = self.anchors.count_reachable_boots(first_monotonic_time);
+        // The time 0 stands for any earlier time, and `boot_count` stops the span at the last entry of the earlier clock.
+        let is_since_shutdown = loss.includes_downtime && first_monotonic_time == CLOCK_START_TIME;
+        let first_monotonic_time = if is_since_shutdown { 0 } else { first_monotonic_time };
         if must_state_start || loss.start_time < self.head.monotonic_time.cast_signed() {
-            let boot_count = self.anchors.count_reachable_boots(first_monotonic_time);
             // Nodes of earlier releases ignore a negative time, so it has an entry of its own.
             let negative_start = (loss.start_time < 0).then_some((loss.start_time, 0));
             for (start_time, boot_count) in
