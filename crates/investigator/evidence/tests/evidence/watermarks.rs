@@ -129,6 +129,69 @@ fn window_is_covered_only_once_a_watermark_has_passed_it() {
     }
 }
 
+/// Returns a robot whose last watermark is at 11.3 s, and which shuts down at 12.1 s. Its next run starts at 50 s, on a
+/// clock that started at `clock_start_ms`.
+fn record_downtime(name: &str, clock_start_ms: i64) -> Robot {
+    let mut robot = record_steady_robot(name, 12_000);
+    robot.shut_down(at(12_100));
+    robot.pause_clock(clock_start_ms * MILLISECOND);
+    robot.restart_agent(at(50_000));
+    robot.list_sources(50_000, &["planner"]);
+    robot
+}
+
+/// Returns robots that declare a loss in a run without an anchor, each with the expected start of its span.
+/// That run can have started at 12.1 s, so the age alone carries each loss back into covered time.
+pub fn record_unanchored_losses() -> [(Robot, i64); 4] {
+    [
+        ("after-last-watermark", 0, 12_050, 11_300),
+        ("before-last-watermark", 0, 9000, 8800),
+        // The loss begins at the monotonic time 15 s, which is above every watermark of the earlier clock.
+        ("long-uptime", 30_000, 45_000, 11_300),
+        // The loss begins at 5 s, so its floor is the watermark at 4.8 s, and its age carries it only to 7.1 s.
+        ("short-uptime", 40_000, 45_000, 7100),
+    ]
+    .map(|(name, clock_start_ms, loss_start_ms, expected_start_ms)| {
+        let mut robot = record_downtime(name, clock_start_ms);
+        // This watermark is after the start of the loss, and so is no floor.
+        robot.advance_watermark(50_500, 50_000);
+        robot.declare_loss(51_000, loss_start_ms, name_source("planner"));
+        robot.advance_watermark(52_000, 51_500);
+        (robot, expected_start_ms)
+    })
+}
+
+#[test]
+fn loss_in_an_unanchored_run_starts_no_earlier_than_its_floor() {
+    for (robot, expected_start_ms) in record_unanchored_losses() {
+        let spans = list_spans_on_each_route(&robot, 6000, 12_000);
+        assert_eq!(spans[0], (Reason::Overflow, expected_start_ms), "{}: {spans:?}", robot.record.name);
+    }
+}
+
+/// Returns a robot whose relay is lost at the shutdown, and is declared from the time 0 of the next clock.
+pub fn record_relay_lost_across_reboot() -> Robot {
+    let mut robot = record_downtime("lost-relay", 40_000);
+    let last_monotonic_time = robot.get_monotonic_time(at(50_100)) as u64;
+    for event in [
+        SystemEvent::Loss { first_monotonic_time: 0, max_age_ns: last_monotonic_time, boot_count: 1 },
+        SystemEvent::Overflow { refused_count: 0, first_monotonic_time: 0, last_monotonic_time },
+    ] {
+        robot.record(at(50_100), Input { payload: &event.encode(), source: "can", ..Input::new(event.get_type()) });
+    }
+    robot.anchor(at(50_200));
+    record_steadily(&mut robot, 51_000, 53_000);
+    robot
+}
+
+#[test]
+fn relay_that_is_lost_across_a_reboot_is_named_from_the_shutdown_on() {
+    let robot = record_relay_lost_across_reboot();
+    assert_eq!(list_spans_on_each_route(&robot, 6000, 14_000), [(Reason::Overflow, 12_100)]);
+    assert_eq!(list_spans_on_each_route(&robot, 20_000, 21_000), [(Reason::Overflow, 20_000)]);
+    assert!(query(&[robot], select(20_000, 21_000)).get_summary().incomplete[0].sources.contains("can"));
+}
+
 #[test]
 fn version_3_ignores_watermarks() {
     let robot = record_steady_robot("cart", 14_500);
