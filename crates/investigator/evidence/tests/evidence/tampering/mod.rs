@@ -12,6 +12,7 @@ mod junction;
 mod location;
 mod namesakes;
 mod parts;
+mod preceding;
 mod recorder_key;
 mod routes;
 mod watermarks;
@@ -75,6 +76,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_watermark_cases();
     suite.add_fork_cases();
     suite.add_namesake_cases();
+    suite.add_preceding_range_cases();
     suite.0
 }
 
