@@ -25,6 +25,8 @@ use crate::{ArchiveError, ExpiryCounts, RetentionPlan, ShardView};
 const MAX_LEAF_ENTRIES: u64 = 1 << 18;
 /// The branches of a fork overlap each other without end, but each of their records is a leaf.
 const MAX_OVERLAPPING_RECORDS: usize = 8;
+/// An extent ages from its latest receipt, so its first records expire up to this much too late.
+const MAX_EXTENT_SPAN_NS: i64 = 86_400 * 1_000_000_000;
 
 /// What a pass does.
 #[derive(Debug, Clone, Default)]
@@ -303,7 +305,9 @@ impl Context {
             }
         }
         for (branch, sequences) in hot_ranges {
-            units.push(Unit { plan: plan.clone(), ..Unit::new(stream, branch, sequences, rewrites.min_generation) });
+            for part in self.split_hot_range(stream, sequences).await? {
+                units.push(Unit { plan: plan.clone(), ..Unit::new(stream, branch, part, rewrites.min_generation) });
+            }
         }
         if let Some(plan) = plan.filter(|plan| !plan.expired.is_empty()) {
             for unit in &mut units {
@@ -312,6 +316,37 @@ impl Context {
             }
         }
         Ok(units)
+    }
+
+    /// Splits the hot `sequences` of `stream` before each block that arrived over [`MAX_EXTENT_SPAN_NS`] after the first dated
+    /// block of its part. The branches of a fork have different block boundaries, so a forked stream is not split.
+    async fn split_hot_range(
+        &self,
+        stream: StreamKey,
+        sequences: SequenceRange,
+    ) -> Result<Vec<SequenceRange>, ArchiveError> {
+        if self.is_forked(stream) {
+            return Ok(vec![sequences]);
+        }
+        let (mut parts, mut part, mut rest, mut deadline) = (Vec::new(), sequences, sequences, Timestamp::MIN);
+        while let Some(block) =
+            self.store.find_first_block(&stream, rest, move |block| block.received_at > deadline).await?
+        {
+            let SequenceRange { first, last } = block.range.sequences;
+            if block.received_at != Timestamp::MAX {
+                if deadline != Timestamp::MIN && first > part.first {
+                    parts.push(SequenceRange::new(part.first, first - 1));
+                    part.first = first;
+                }
+                deadline = block.received_at.saturating_add(MAX_EXTENT_SPAN_NS);
+            }
+            if last >= rest.last {
+                break;
+            }
+            rest.first = last + 1;
+        }
+        parts.push(part);
+        Ok(parts)
     }
 
     /// Returns the entries of `unit` that share a leaf of the transparency log with an entry that

@@ -157,6 +157,31 @@ async fn record_that_expires_inside_a_later_block_is_identified_by_its_hash() {
     assert!(originals.iter().any(|run| run.range.last_hash == fork.entries[220].hash), "{originals:?}");
 }
 
+/// The first pass of a cluster without an archive, or after a long outage, moves the records of many days.
+#[tokio::test(start_paused = true)]
+async fn records_that_one_pass_has_moved_expire_by_the_day_of_their_receipt() {
+    let (chain, set) = (TestChain::generate(0, 400), Arc::<Mutex<ExpirySet>>::default());
+    let (store, archive) = open_memory_node_in(SingleShard { expiry_set: set.clone(), ..Default::default() }).await;
+    let get_time = |day: i64| chain.time.saturating_add(day.saturating_mul(DAY_NS));
+    // The third record overlaps its predecessor, and the last has no receipt.
+    for (first, last, day) in
+        [(0, 99, 0), (100, 199, 2), (190, 249, 4), (250, 299, 6), (300, 349, 8), (350, 399, i64::MAX)]
+    {
+        store.insert(vec![set_receipt(chain.build_record(first, last), get_time(day))], Priority::Bulk).await.unwrap();
+        store.flush().await.unwrap();
+    }
+    archive_records(&store, &archive, Vec::new()).await;
+    let node = TestNode { store, archive, set };
+    // Entry 250 is an anchor.
+    for (day, expected_starts) in [(1, 100..=100), (3, 100..=200), (5, 251..=251), (7, 300..=300)] {
+        node.apply_plan(create_plan(get_time(day))).await;
+        for payloads in node.find_payloads(&chain.stream).await {
+            let (first, last) = payloads.unwrap();
+            assert!(expected_starts.contains(&first) && last == 399, "day={day}, payloads={payloads:?}");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn rule_for_some_types_deletes_a_revoked_copy() {
     let mut chain = TestChain::new(0);
