@@ -55,3 +55,41 @@ Recovery seed 443: an old image forked inside deleted sequences, with an HLC bel
 both as one branch with a hole, carried the new beacon across it, and dated the original's entries from their receipt to that beacon, which
 excludes their true time. Each side of such a hole now keeps its own proven bounds too. The intervals are correct but wide, and the answer
 reports a recorder clock anomaly instead of a fork, until the two branches have a sequence in common.
+
+## Independent check
+
+A model that wrote none of this code checked the promises of [storage.md](../docs/storage.md#retention) on real processes.
+
+**Method.** Each payload had a unique marker and 600 random bytes, and the script recorded what each agent had acknowledged. One robot kept recording, and one had a hold.
+After a pass, every node answered a query, a search, a count and an export, which both verifiers checked. One node also answered a query by type, an explanation, a timeline and a report.
+No answer could have an expired marker. Each query, search and export had to have every held or unexpired one. The script also searched all files for markers, raw and in
+each zstd frame. Before the pass, that search found every marker.
+
+| Steps after the pass | Archive, rule | Result |
+|---|---|---|
+| A replica that missed the pass returns; another gets an old disk; the third stops. The export has 24,000 entries | None, one type | As promised |
+| A node was drained before the pass | None, one type | As promised; no file has an expired marker |
+| A salvage, a resend, two forks, and a resend under a revoked key | None, one type; shared, all types | As promised |
+| A restore from a backup that precedes the pass, and a resend | Shared, one type | As promised |
+| A robot moves away and back, and a user of each site asks | Shared, one type | Neither user gets a payload of the other site |
+| All nodes return to disks from before the pass, and a resend | Shared, all types; none, one type | **Expired payloads are served** until an import or a restore |
+| Payloads of two ages are archived in one pass | Shared, one type | **The pass succeeds, and deletes nothing** |
+
+**An extent aged from its last record.** One pass wrote a stream's whole hot history as one extent, up to the size of an object. The first pass
+of a cluster with months of hot data thus delayed the expiry of a quiet robot's first records by months. A pass now ends an extent after a day
+of receipts (`records_that_one_pass_has_moved_expire_by_the_day_of_their_receipt`). We did not decide by record inside an extent, because the rewrite and the tags
+rest on the extent's receipt. Forked streams and existing extents keep their spans. A hot block has the same delay, up to the age of its log.
+
+**A rollback loses the set**, like any other control state, and the fault model did not say so. With an archive, the gap was open and the old disks' payloads stayed deleted,
+but 100 resent ones were served. Without one, the old disks served theirs. An import ended both, and a restore the first. An import adds only longer rules, and
+without a rule no pass compares or names withheld copies, so those stayed on disk, unserved, until a rule was set.
+
+**The tests of seed 7111** were run against planted defects.
+
+| Defect | Failing tests |
+|---|---|
+| A pass commits no due runs | `release_of_a_fork_serves_no_copy_that_another_replica_has_received_later`, `record_that_expires_inside_a_later_block_is_identified_by_its_hash` |
+| A pass does not read later blocks | The second of those |
+| `redact_copies` removes nothing | The first of those, and `release_of_a_fork_serves_no_later_copy_of_an_expired_entry` |
+
+Those tests call the comparison directly, so none of them covers its calls in a fetch and a scan. The check did not produce two receipts for one entry on real processes.

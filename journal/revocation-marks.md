@@ -38,3 +38,11 @@ In the second, the holder of the key signs the same bytes afterwards. The event 
 and for a resend that a current node saves in class 1 while no original is left. If retention deletes the hash of a head, the held entries before it need a receipt again.
 
 A revocation now waits up to 1 s for the replicas and takes a second commit. We did not measure that.
+
+## Independent check
+
+A model that wrote none of this code recorded 15 events before a revocation and 27 after it, of which 20 were on a fork from an old image. It compared each event's mark on every node
+in a query, a query by type, CSV, a search, an explanation and a timeline, and in an export under both verifiers. It did so after the revocation, an archive pass, a restart and the fork.
+In a second run, a restore lost the revocation, the old image uploaded its branch as sealed, and an import brought the revocation back. That bundle had `preceding_ranges`. No mark was wrong.
+
+The vector `preceding-ranges` has a linked range, one with a hole, one with a later start and one with an unknown hash. Four planted defects of the Python verifier each fail it or its version 3 form.
