@@ -63,14 +63,15 @@ A model that wrote none of this code checked the promises of [storage.md](../doc
 **Method.** Each payload had a unique marker and 600 random bytes, and the script recorded what each agent had acknowledged. One robot kept recording, and one had a hold.
 After a pass, every node answered a query, a search, a count and an export, which both verifiers checked. One node also answered a query by type, an explanation, a timeline and a report.
 No answer could have an expired marker. Each query, search and export had to have every held or unexpired one. The script also searched all files for markers, raw and in
-each zstd frame. Before the pass, that search found every marker.
+each zstd frame. Before the pass, that search found every marker in the nodes' files.
 
 | Steps after the pass | Archive, rule | Result |
 |---|---|---|
-| A replica that missed the pass returns; another gets an old disk; the third stops. The export has 24,000 entries | None, one type | As promised |
-| A node was drained before the pass | None, one type | As promised; no file has an expired marker |
-| A salvage, a resend, two forks, and a resend under a revoked key | None, one type; shared, all types | As promised |
-| A restore from a backup that precedes the pass, and a resend | Shared, one type | As promised |
+| A replica that missed the pass returns; another gets an old disk; the third stops. The export has 24,000 entries, but the script did not confirm that it came in parts | None and shared, one type | As promised |
+| A node was drained before the pass | None, one type; shared, all types | As promised; no file has an expired marker |
+| A salvage, a resend, two forks, and a resend under a revoked key | None, both rules; shared, all types | As promised |
+| A restore from a backup that precedes or follows the pass, and a resend | Shared, one rule each | As promised |
+| A robot stays idle after its acknowledgement | No rule | Its spool has no marker after 64 s |
 | A robot moves away and back, and a user of each site asks | Shared, one type | Neither user gets a payload of the other site |
 | All nodes return to disks from before the pass, and a resend | Shared, all types; none, one type | **Expired payloads are served** until an import or a restore |
 | Payloads of two ages are archived in one pass | Shared, one type | **The pass succeeds, and deletes nothing** |

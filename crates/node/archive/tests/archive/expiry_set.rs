@@ -183,6 +183,23 @@ async fn records_that_one_pass_has_moved_expire_by_the_day_of_their_receipt() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the first day of a forked stream is still served")]
+async fn known_issue_records_of_a_fork_expire_with_the_last_one_of_their_pass() {
+    let (chain, set) = (TestChain::generate(0, 200), Arc::<Mutex<ExpirySet>>::default());
+    let (store, archive) = open_memory_node_in(SingleShard { expiry_set: set.clone(), ..Default::default() }).await;
+    for (branch, first, day) in [(&chain, 0, 0), (&chain, 100, 2), (&chain.fork_at(190), 100, 2)] {
+        let record = set_receipt(branch.build_record(first, first + 99), chain.time + day * DAY_NS);
+        store.insert(vec![record], Priority::Bulk).await.unwrap();
+        store.flush().await.unwrap();
+    }
+    archive_records(&store, &archive, Vec::new()).await;
+    let node = TestNode { store, archive, set };
+    node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+    let [_, served] = node.find_payloads(&chain.stream).await;
+    assert_eq!(served, Some((100, 199)), "the first day of a forked stream is still served");
+}
+
+#[tokio::test(start_paused = true)]
 async fn rule_for_some_types_deletes_a_revoked_copy() {
     let mut chain = TestChain::new(0);
     (1..100).for_each(|index| _ = chain.append_event("lidar", vec![index]));
