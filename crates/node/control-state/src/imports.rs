@@ -88,6 +88,8 @@ pub struct Imports {
     /// The fork era and the node of each disk of another history that has been imported completely.
     history_disks: Arc<BTreeSet<(u64, NodeId)>>,
     disks: Arc<BTreeMap<NodeId, ReportedDisk>>,
+    /// The last version of the state in which an import was started or extended.
+    pub start_version: u64,
     pub deferred_expiries: DeferredExpiries,
     pub logs: ImportedLogs,
 }
@@ -101,6 +103,11 @@ impl Imports {
     /// Returns the disk that `node` has last reported.
     pub fn get_disk(&self, node: NodeId) -> Option<ReportedDisk> {
         self.disks.get(&node).copied()
+    }
+
+    /// Whether the state lacks the report of the disk that `owner` uses, and that has replaced an earlier one.
+    pub fn is_disk_unreported(&self, owner: DiskOwner) -> bool {
+        self.get_disk(owner.node).is_some_and(|disk| disk.since < owner.since)
     }
 
     /// Iterates over the imports in the order of their names.
@@ -207,11 +214,10 @@ impl ControlState {
         Ok(())
     }
 
-    fn report_disk(&mut self, DiskOwner { node, since }: DiskOwner) {
-        let known = self.imports.get_disk(node);
-        if known.is_none_or(|known| known.since != since) {
+    fn report_disk(&mut self, owner @ DiskOwner { node, since }: DiskOwner) {
+        if self.imports.get_disk(node).is_none_or(|known| known.since != since) {
             // A restore has a gap of its own for the disks that it has replaced.
-            let is_recovering = known.is_some_and(|known| known.since < since) && !self.is_being_restored();
+            let is_recovering = self.imports.is_disk_unreported(owner) && !self.is_being_restored();
             Arc::make_mut(&mut self.imports.disks).insert(node, ReportedDisk { since, is_recovering });
             if is_recovering {
                 self.await_lost_replicas(node, since);
@@ -220,6 +226,7 @@ impl ControlState {
     }
 
     fn start_import(&mut self, name: String, started_at: i64) -> &mut PendingImport {
+        self.imports.start_version = self.version;
         let create_import = || Arc::new(PendingImport { started_at, ..PendingImport::default() });
         Arc::make_mut(self.imports.by_name.entry(name).or_insert_with(create_import))
     }

@@ -8,6 +8,8 @@ use std::time::Duration;
 pub struct ReplicaOptions {
     /// Where refused segments are kept, without their payloads.
     pub quarantine_directory: PathBuf,
+    /// Since when the node has used its disk, as in [`cbb_control_state::DiskOwner`].
+    pub disk_since: i64,
     /// The greatest error of a node's wall clock while it is synchronized.
     pub clock_error_bound: Duration,
     /// How long a live segment that is not urgent may wait for others to share its batch.
@@ -30,6 +32,7 @@ impl ReplicaOptions {
     pub fn new(quarantine_directory: PathBuf) -> Self {
         Self {
             quarantine_directory,
+            disk_since: 0,
             clock_error_bound: Duration::from_millis(10),
             live_batch_interval: Duration::from_millis(12),
             live_budget_bytes: 32 << 20,

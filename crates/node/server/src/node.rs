@@ -110,11 +110,12 @@ impl Node {
             SingleCopyFile::open(platform.clone(), single_copy_path, identity.membership.fleet).await;
 
         let data_directory = &config.data_directory;
-        crate::import::claim_disk(&platform, data_directory, id).await;
+        let disk_since = crate::import::claim_disk(&platform, data_directory, id).await;
         let store = Store::open(platform.clone(), config.storage.to_options(data_directory, config.memory_mib)).await?;
         let history = History::start(&platform, &config, &control, &store)
             .map_err(|error| NodeConfigError::for_key("archive", error))?;
-        let replica_options = config.ingest.to_options(data_directory, &config.storage);
+        let replica_options =
+            cbb_replica::ReplicaOptions { disk_since, ..config.ingest.to_options(data_directory, &config.storage) };
         let replica = Replica::start(
             platform.clone(),
             clock.clone(),

@@ -77,7 +77,7 @@ impl Context {
     ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
         self.wait_for_accepted_writes().await?;
         let versions: Vec<_> = robots.iter().map(|robot| self.store.get_robot_version(*robot)).collect();
-        let inventory = Inventory { is_up_to_date: false, streams: self.list_streams(robots) };
+        let inventory = Inventory { streams: self.list_streams(robots), ..Inventory::default() };
         let request = Adopt { shard: shard.id, epoch: shard.epoch, inventory };
         for replica in shard.replicas {
             self.mesh.call(replica, &request, ADOPTION_TIMEOUT).await??;

@@ -33,6 +33,8 @@ impl StreamInventory {
 pub(crate) struct Inventory {
     /// Whether what the node lacks is absent, and not unknown.
     pub is_up_to_date: bool,
+    /// Since when the node has used its disk.
+    pub disk_since: i64,
     /// In ascending order of key.
     pub streams: Vec<StreamInventory>,
 }
@@ -76,7 +78,11 @@ pub(super) fn start(context: &Arc<Context>) {
         let was_up_to_date = is_up_to_date();
         context.wait_for_accepted_writes().await.map_err(|error| error.to_string())?;
         let streams = context.list_streams(&request.robots);
-        Ok(Inventory { is_up_to_date: was_up_to_date && is_up_to_date(), streams })
+        Ok(Inventory {
+            is_up_to_date: was_up_to_date && is_up_to_date(),
+            disk_since: context.options.disk_since,
+            streams,
+        })
     });
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::{Command, ControlState, QUORUM_SIZE, ReplicaSet, Shard};
+use cbb_control_state::{Command, ControlState, DiskOwner, QUORUM_SIZE, ReplicaSet, Shard};
 use cbb_format::{Finding, FindingKind, NodeId, ShardId};
 use cbb_storage::DiskHealth;
 use futures::StreamExt;
@@ -260,6 +260,10 @@ impl Context {
         }
         let mut peers: Vec<_> = shard.list_nodes().intersection(announced_peers).copied().collect();
         let mut inventories = self.fetch_inventories(&peers, state, &list_robots(state, shard)).await;
+        let disks = inventories.iter().map(|(node, inventory)| (*node, inventory.disk_since));
+        let disks =
+            disks.chain([(self.node_id, self.options.disk_since)]).map(|(node, since)| DiskOwner { node, since });
+        let unreported_disks = Vec::from_iter(disks.filter(|owner| state.imports.is_disk_unreported(*owner)));
         // Shards start with different peers, which spreads the reads.
         let rotation = shard.id.0 as usize % peers.len().max(1);
         peers.rotate_left(rotation);
@@ -278,12 +282,20 @@ impl Context {
         sources.insert(self.node_id, was_up_to_date);
 
         // A set is covered by a quorum that has forgotten nothing, or else by all that remain of it.
-        let is_covered = |replicas: &ReplicaSet, is_lost: &dyn Fn(NodeId) -> bool| {
+        // A new disk and a lost node are two lost copies. Their import starts once `state` has both, so until then the
+        // lost node is not excused.
+        let is_covered = |replicas: &ReplicaSet, needs_commit: bool| {
+            let is_refilling = |node: &NodeId| state.imports.get_disk(*node).is_some_and(|disk| disk.is_recovering);
+            let needs_commit = needs_commit || replicas.iter().any(is_refilling);
+            let is_lost = |node: NodeId| {
+                !unreported_disks.iter().any(|owner| replicas.contains(&owner.node))
+                    && (state.nodes.is_gone(node) || !needs_commit && self.control.is_declared_lost(node))
+            };
             replicas.iter().filter(|node| sources.get(node) == Some(&true)).count() >= QUORUM_SIZE
                 || replicas.iter().all(|node| sources.contains_key(node) || is_lost(*node))
         };
         let mut sets = shard.previous.iter().chain([&shard.replicas]);
-        let is_recovered = sets.all(|set| is_covered(set, &|node| self.control.is_declared_lost(node)));
+        let is_recovered = sets.all(|set| is_covered(set, false));
         {
             let mut recovery = self.repair.recovery.write();
             if recovery.generation != generation {
@@ -298,7 +310,7 @@ impl Context {
         // The report can clear `shard.previous`, from which the commit of a loss derives the pending import.
         // So a declaration that is only in an outbox does not count here.
         let copied_sets = if shard.previous.is_empty() { &[shard.replicas][..] } else { &shard.previous };
-        let is_copied = copied_sets.iter().all(|set| is_covered(set, &|node| state.nodes.is_gone(node)));
+        let is_copied = copied_sets.iter().all(|set| is_covered(set, true));
         if is_copied && shard.replicas.contains(&self.node_id) && !shard.copied_by.contains(&self.node_id) {
             let command = Command::ShardCopied { shard: shard.id, epoch: shard.epoch, node: self.node_id };
             if let Err(error) = self.control.propose(command).await {

@@ -58,22 +58,23 @@ pub(super) async fn infer_disk_owner(
     Some(DiskOwner { node, since: 0 })
 }
 
-/// Records that `node` uses `data_directory`. Call it before the store is opened.
-pub(crate) async fn claim_disk(platform: &Platform, data_directory: &Path, node: NodeId) {
-    if read_disk_owner(platform, data_directory).await.is_some_and(|owner| owner.node == node) {
-        return;
+/// Records that `node` uses `data_directory`, and returns since when, or 0 if that is unknown. Call it before the store is
+/// opened.
+pub(crate) async fn claim_disk(platform: &Platform, data_directory: &Path, node: NodeId) -> i64 {
+    if let Some(owner) = read_disk_owner(platform, data_directory).await.filter(|owner| owner.node == node) {
+        return owner.since;
     }
     let (file_system, directory) = (platform.file_system.clone(), data_directory.to_owned());
     let now = platform.clock.get_wall_time();
-    let write = move || -> io::Result<()> {
+    let write = move || -> io::Result<i64> {
         let has_store = file_system.list_directory(&directory.join("store")).is_ok_and(|names| !names.is_empty());
         let owner = DiskOwner { node, since: if has_store { 0 } else { now } };
         file_system.create_directories(&directory)?;
-        file_system.replace_file(&directory.join(FILE_NAME), &serde_json::to_vec(&owner)?)
+        file_system.replace_file(&directory.join(FILE_NAME), &serde_json::to_vec(&owner)?)?;
+        Ok(owner.since)
     };
-    if let Err(error) = platform.run_blocking(WorkClass::Disk, write).await {
-        tracing::warn!(%error, "cannot record the owner of data_directory");
-    }
+    let result = platform.run_blocking(WorkClass::Disk, write).await;
+    result.inspect_err(|error| tracing::warn!(%error, "cannot record the owner of data_directory")).unwrap_or(0)
 }
 
 /// Commits what the control state lacks about the disk of `owner`. Returns true once it lacks nothing.
@@ -84,10 +85,7 @@ async fn report_disk_state(node: &Node, owner: DiskOwner) -> Result<bool, cbb_co
         None => ImportCommand::ReportDisk(owner),
         Some(disk) if !disk.is_recovering => return Ok(true),
         Some(_) => {
-            let is_recovered = state.shards.iter_node(node.id).all(|shard| node.replica.is_up_to_date(shard.id));
-            // The recovery can rest on a declaration in an outbox, whose commit must still find this disk recovering.
-            let is_committed = |peer: NodeId| !node.control.is_declared_lost(peer) || state.nodes.is_gone(peer);
-            if !is_recovered || !state.nodes.iter_members().all(|peer| is_committed(peer.id)) {
+            if !state.shards.iter_node(node.id).all(|shard| node.replica.is_up_to_date(shard.id)) {
                 return Ok(false);
             }
             ImportCommand::FinishDiskRecovery(owner)

@@ -100,6 +100,50 @@ fn lost_replica_starts_an_import_if_another_has_a_new_disk() {
     }
 }
 
+/// Starts the second replica on an empty disk, and declares the first one lost `delay` later, or else before that start.
+async fn check_import_precedes_recovery(simulation: &mut Simulation, delay: Option<Duration>) {
+    let (mut driver, robot, replicas @ [first, second, _]) = stop_two_replicas(simulation).await;
+    if delay.is_none() {
+        driver.change_membership(first, MembershipAction::DeclareLost).await.unwrap();
+    }
+    driver.get_server(second).machine.disk = MemoryFileSystem::default();
+    driver.get_server(second).switch_on();
+    let hosts = driver.simulation.world.robots.iter().map(|robot| robot.machine.host).chain([first]).collect();
+    driver.simulation.world.fabric.set_cut(Cut { hosts, is_rejecting: true, ..Cut::default() });
+    let node = loop {
+        match driver.get_server(second).get_node() {
+            Some(node) => break node,
+            None => driver.run_load(Duration::from_millis(1)).await,
+        }
+    };
+    let has_import_at_recovery = tokio::spawn(async move {
+        while !node.replica.is_up_to_date(robot.shard) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        (node.control.get_state().imports.has_robot(&robot), robot)
+    });
+    if let Some(delay) = delay {
+        driver.run_load(delay).await;
+        driver.change_membership(first, MembershipAction::DeclareLost).await.unwrap();
+    }
+    let (has_import, robot) = driver.run_load_during(RECOVERY_TIMEOUT, has_import_at_recovery).await.unwrap().unwrap();
+    if !has_import {
+        driver.simulation.report_violation(format!("a new disk answers before its import starts: delay={delay:?}"));
+    }
+    check_import_after_removal(&mut driver, &[first], &robot, replicas).await;
+}
+
+#[test]
+fn new_disk_beside_a_lost_replica_answers_only_once_the_import_is_pending() {
+    let delays = [0, 50, 100, 150, 200, 300, 350, 750].map(|delay_ms| Some(Duration::from_millis(delay_ms)));
+    let threads = [None].into_iter().chain(delays).map(|delay| {
+        let schedule = async move |simulation: &mut Simulation| check_import_precedes_recovery(simulation, delay).await;
+        std::thread::spawn(move || run_schedule(SEED, Variant::default(), Setup::default(), schedule))
+    });
+    let violations = Vec::from_iter(threads).into_iter().flat_map(|thread| thread.join().unwrap().violations);
+    assert_eq!(Vec::from_iter(violations), [""; 0]);
+}
+
 #[test]
 fn second_lost_replica_starts_an_import_in_every_phase_of_the_move() {
     let delays =
