@@ -283,6 +283,31 @@ async fn node_that_was_declared_lost_returns_the_events_of_another_site() {
 }
 
 #[tokio::test]
+async fn awaited_node_reports_no_loss_for_the_robots_of_its_superseded_state() {
+    let (cluster, start) = (TestCluster::start().await, Timestamp::now());
+    enroll_robot(&cluster, "gate").await;
+    cluster.run("backup --output backup").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    record_everywhere(&cluster, "cart").await;
+    restore_without_last_node(&cluster).await;
+    for command in ["node declare-lost node-3", "site create yard"] {
+        wait_until(command, async || (cluster.run(command).await.status == 0).then_some(())).await;
+    }
+    // An empty disk beside the lost node starts an import that awaits both.
+    cluster.nodes.stop_node(1).await.unwrap();
+    std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(1)).unwrap();
+    cluster.nodes.start_node(1).await.unwrap();
+    let is_awaited = async || cluster.run("status").await.stdout.contains("node-3; start these nodes");
+    wait_until("an import awaits the node", async || is_awaited().await.then_some(())).await;
+
+    start_lost_node(&cluster).await;
+    wait_until("the disk is imported", async || (!is_awaited().await).then_some(())).await;
+    wait_for_event(&cluster, start, "plant", "cart").await;
+    let findings = cluster.run("findings --format json").await.assert_success().stdout;
+    assert!(!findings.contains("omitted"), "{findings}");
+}
+
+#[tokio::test]
 async fn robot_whose_name_another_site_has_taken_is_served_as_a_namesake() {
     let (cluster, selection) = enroll_again_without_node("", "yard", Some("cart")).await;
     let _witness = start_witness(&cluster, "insurer").await;

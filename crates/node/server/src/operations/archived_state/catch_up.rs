@@ -71,15 +71,13 @@ pub(super) async fn catch_up(node: Weak<Node>) {
     let Some(current) = node.upgrade() else { return };
     start_completion(&current);
     current.tasks.spawn(report_own_disk(node.clone()).map(drop));
-    current.tasks.spawn(watch_lost_replicas(node.clone()).map(drop));
     let (archive, (merged_sender, mut is_merged)) = (current.history.archive.clone(), watch::channel(false));
-    current.tasks.spawn(
-        import_superseded_states(node, move |node| {
-            node.history.state_archiver.has_recovered_superseded_states.store(true, Ordering::Relaxed);
-            merged_sender.send_replace(true);
-        })
-        .map(drop),
-    );
+    let import = import_superseded_states(node.clone(), move |node| {
+        node.history.state_archiver.has_recovered_superseded_states.store(true, Ordering::Relaxed);
+        merged_sender.send_replace(true);
+    });
+    // An earlier import would report the records of the robots that only a superseded state has as lost.
+    current.tasks.spawn(import.then(|_| watch_lost_replicas(node)).map(drop));
     drop(current);
     drop(is_merged.wait_for(|is_merged| *is_merged).await);
     if archive.is_shared()
