@@ -53,12 +53,36 @@ The model `replica/tests/model/removal.rs` tries every order of declarations, co
 |---|---|---|
 | One disk has the whole registry, and closed a gap although events were on two other disks only | The merge starts a pending import for each replica set of that history, before the gap can close. The first era that the cluster lacks identifies the history, so that a member's rolled-back disk does not end the wait | Keeping the gap open until all disks but one are imported. An open gap refuses enrolments and tokens, and a diverged follower would always need an operator |
 | A robot that was already connected never ended its wait, because it declares its holdings only on a new connection | The node closes the connection once | The holdings from the start of the connection, which miss later acknowledgements. A new message, which agents of 0.1.0 do not know |
-| An unknown hold made an import skip every expiry | The changes are deferred in the control state. Each shard's primary evaluates those holds like a retention pass, and commits the rest. The payloads are served until then | Skipping by site or robot, since a hold keeps what its events cite in any chain. Enforcing the deferred changes on reads, which would hide the held payloads from the hold's own query |
-| One replica was declared lost while another had an empty disk, and no import started | Each node commits the age of its disk, and when a new disk is refilled. Until then it counts as lost beside a declared node. The commit needs a leader, so the node can answer shortly before it | Counting every replica that has just started, since no node can tell that its disk is current. An ordinary restart would then start an import |
+| An unknown hold made an import skip every expiry | The changes are deferred in the control state. Each shard's primary evaluates those holds like a retention pass, and commits the rest. Reads withhold the payloads until then, except the hold's own query | Skipping by site or robot, since a hold keeps what its events cite in any chain. Serving the payloads meanwhile, which was the first design |
+| One replica was declared lost while another had an empty disk, and no import started | Each node commits the age of its disk, and when a new disk is refilled. Until then it counts as lost beside a declared node. No recovery excuses the declared node before both commits | Counting every replica that has just started, since no node can tell that its disk is current. An ordinary restart would then start an import |
 | Imported events were logged again, and so witnessed late | The other log's head is kept, its records are stored under a recorder robot of this history, and an export adds its cosigned leaves. The verifiers already take the earliest time | Relying on a witness that reads the leaves. It supplies the first time only if it still runs and trusts the restored log |
 | A directory of 0.1.0 has no `owner.json` | `audit/generation` lists the nodes that the owner observed, which the placement rule maps back to one node | An option that names the node, which an operator would have to know about |
 
-A restore starts no import for the disks that did not take part, because the operator has accepted their loss, and its gap names the period.
+A restore itself starts no import for the disks that did not take part, because the operator has accepted their loss, and its gap names the period.
+
+## The independent check
+
+A model that wrote none of this code checked it against the docs, on real processes. `journal/lineage.md` has the method and the rollbacks.
+
+| Scenario | Result |
+|---|---|
+| A cut-off warehouse of three nodes is removed, then imported or handed off | 387 of 387 and 541 of 541 hashes were served. Each answer that lacked one said `replicas_unavailable`, or `recorder_loss` once the redirected robot had connected. The hand-off annotated that finding |
+| A restore on two empty disks, whose third node is declared lost and returns, with and without an archive | 440 of 440 and 427 of 427 were served, and the revocations and the hold were in force |
+| A name in another site, and a key under another name | The earlier robot returned as a namesake with every hash |
+| An import of 20,000 events, killed three times, then a node killed | It stayed pending, and its repetition served 20,633 of 20,633 |
+
+| Find | Fix |
+|---|---|
+| Deferred expiries were served for as long as a gap or an import lasted | A query's state includes them, and only the evaluation of a hold does not. The cost is that held payloads among them are withheld too until then |
+| An empty disk recovered on a declaration that was only in an outbox, and answered before the import existed, in 5 of 9 phases of the simulation. By reading, the new replicas could also clear the replica set before the disk's report, and then no import would start | Each inventory carries the age of its disk. A set with an unreported disk excuses no node, and one with a refilling disk only a committed loss |
+| By reading: a query kept a state that lacked a new pending import, because an import changes no registry version | The state has the version of the last start. The confirmation compares it, and a replica sends an older coordinator back |
+| A node that returned after a restore imported its disk twice at once. The import without the superseded state reported 75 entries as `recorder_loss`, although they were served | The two run in sequence |
+
+An old image of the same disk beside a lost node still starts no import, because it looks like a restart. The fault model has that limit.
+The reports of a restore's empty disks race with its completion. If one comes later and a node is declared lost, an import awaits the destroyed disks.
+Its answers are true, and `cbb node abandon-import` ends it, so it was left.
+
+The check also reviewed `abandoned_import_of_lost_replicas_becomes_a_finding`. It used to wait for the pending import, and now requires it at once, which is stricter.
 
 **Tests.** `recovery/lost_replica_tests.rs` of the simulation, the end-to-end tests `operations/removal.rs`, `operations/backup/import.rs` and `operations/backup/later_changes.rs`, `control_state/superseded.rs`,
 and the simulation's recovery seeds, which import every abandoned disk at their end.

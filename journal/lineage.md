@@ -36,5 +36,21 @@ The transparency log shows which segments were logged. A restore that resumes it
 The first rule compared times, and reported a loss after a complete recovery: a recovered tree had its own time, 250 ms before its round's.
 It now compares log positions, and allows 1.5 s where only a time is known.
 
+## The independent check
+
+A model that wrote none of this code listed the docs' promises, and checked them on real processes. Each robot recorded 10 events a second, and the
+script kept every acknowledged hash. A reader queried several times a second, and each answer was compared with the hashes that were acknowledged before it.
+After the snapshot, a robot was enrolled, a token and a robot were revoked, and a hold was created. Each run ended with an export and `cbb verify`.
+
+| Scenario, with and without an archive | Result |
+|---|---|
+| Three restarts of all nodes, two of them by SIGKILL | No gap, no finding, and enrolments succeeded. All 189 answers had every hash |
+| One or two of three disks rolled back | No gap, and the revocations and the hold stayed in force. Every hash was served |
+| All disks rolled back | A gap opened. After the imports it closed, every hash was served, and the revocations and the hold were in force |
+
+Every export verified. With an archive, no confirmed answer lacked a hash without `replicas_unavailable` or `recorder_loss`. Without one, confirmed answers
+omitted the later robot until the first robot reconnected, which is the limit in the fault model. The check found no defect of the lineage check.
+`journal/import.md` has those of the import. It ran no witness and no diverged follower.
+
 **Tests.** `control_state/lineage.rs` (with a property test over random rollbacks), `consensus/rollback.rs`, and the end-to-end tests
 `history/archived_state/gaps.rs` and `history/diverged_follower.rs`.

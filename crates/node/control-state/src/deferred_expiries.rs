@@ -1,10 +1,12 @@
 //! The expiries of another history that wait, because this history has a hold that the other one did not know.
 //!
-//! Only a query can tell what a hold covers, so the shards' primaries subtract that and commit the rest.
+//! Only a query can tell what a hold covers, so the shards' primaries subtract that and commit the rest. Until then,
+//! reads withhold all of the payloads, and nothing deletes them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use cbb_expiry::ExpiryChange;
+use cbb_expiry::{ExpiryChange, ExpirySet};
 use cbb_format::ChainId;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,11 @@ impl DeferredExpiries {
     /// Whether no change waits.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Whether `other` is a clone of this table that has not been changed since.
+    pub fn is_same_version(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0)
     }
 
     /// Iterates over the holds that each history knew.
@@ -70,6 +77,23 @@ impl DeferredExpiries {
 }
 
 impl ControlState {
+    /// Returns the set that a user's read of `chain` enforces: the committed expiries and the deferred ones.
+    pub fn select_read_expiries(&self, chain: ChainId) -> ExpirySet {
+        let mut set = self.expiry_set.select_chains([chain]);
+        let changes = self.imports.deferred_expiries.0.values().filter_map(|chains| chains.0.get(&chain)).flatten();
+        changes.for_each(|change| _ = set.apply_change(change.clone()));
+        set
+    }
+
+    /// Returns this state with the deferred expiries in its `expiry_set`. Only reads may use the result.
+    pub fn include_deferred_expiries(mut self: Arc<Self>) -> Arc<Self> {
+        let deferred = self.imports.deferred_expiries.clone();
+        for change in deferred.0.values().flat_map(|chains| chains.0.values()).flatten() {
+            Arc::make_mut(&mut self).expiry_set.apply_change(change.clone());
+        }
+        self
+    }
+
     /// Iterates over the active holds that are not among `known_holds`.
     pub fn iter_unknown_holds(&self, known_holds: &HoldTimes) -> impl Iterator<Item = &Hold> {
         let holds = self.holds.iter().map(|hold| &**hold);

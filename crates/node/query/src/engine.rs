@@ -103,6 +103,8 @@ fn has_same_registry(left: &ControlState, right: &ControlState) -> bool {
     (left.registry_version, left.findings.len()) == (right.registry_version, right.findings.len())
         && Arc::ptr_eq(&left.transparency.settings, &right.transparency.settings)
         && left.expiry_set.is_same_version(&right.expiry_set)
+        && left.imports.deferred_expiries.is_same_version(&right.imports.deferred_expiries)
+        && left.imports.start_version == right.imports.start_version
         && left.revocation_heads.is_same_version(&right.revocation_heads)
         && left.shards.iter().map(Arc::as_ptr).eq(right.shards.iter().map(Arc::as_ptr))
 }
@@ -139,7 +141,7 @@ impl QueryEngine {
 
     /// Returns the interface that answers a caller who may read `sites`.
     pub fn with_scope(&self, sites: SiteScope) -> ScopedEngine {
-        ScopedEngine(self.0.clone(), Arc::new(sites), 0)
+        ScopedEngine(self.0.clone(), Arc::new(sites), 0, DeferredPayloads::Withheld)
     }
 
     /// Returns the counters.
@@ -148,14 +150,26 @@ impl QueryEngine {
     }
 }
 
+/// What a query does with the payloads whose expiry an import has deferred.
+#[derive(Clone, Copy)]
+enum DeferredPayloads {
+    Withheld,
+    Read,
+}
+
 /// The only source of answers. Each has no more than its [`SiteScope`] permits, in every encoding.
 #[derive(Clone)]
-pub struct ScopedEngine(pub(crate) Arc<Engine>, pub(crate) Arc<SiteScope>, pub(crate) u64);
+pub struct ScopedEngine(pub(crate) Arc<Engine>, pub(crate) Arc<SiteScope>, pub(crate) u64, DeferredPayloads);
 
 impl ScopedEngine {
     /// Charges the queries to `user`, who gets an equal share of a busy node.
     pub fn with_user(self, user: &str) -> Self {
-        Self(self.0, self.1, cbb_format::codec::compute_checksum(user.as_bytes()).into())
+        Self(self.0, self.1, cbb_format::codec::compute_checksum(user.as_bytes()).into(), self.3)
+    }
+
+    /// Also reads the payloads whose expiry is deferred. Only the evaluation of a hold may do that.
+    pub fn with_deferred_payloads(self) -> Self {
+        Self(self.0, self.1, self.2, DeferredPayloads::Read)
     }
 
     /// Answers `selection`. Dropping the future or the result cancels the work.
@@ -304,8 +318,10 @@ impl ScopedEngine {
     where
         F: Future<Output = (T, Session)>,
     {
+        // The session's state can have deferred expiries in its set, and is not older than `state`.
+        let state = self.0.cluster.control.get_state();
         let session = self.create_session(true, is_last_attempt);
-        let (state, timer) = (session.state.clone(), session.timer.clone());
+        let timer = session.timer.clone();
         let confirmation = async {
             let is_confirmed = self.0.cluster.confirm_state().await;
             let is_current = is_confirmed && has_same_registry(&state, &self.0.cluster.control.get_state());
@@ -323,6 +339,10 @@ impl ScopedEngine {
         let Engine { cluster, replica, options, stats, .. } = &*self.0;
         let (platform, sites) = (cluster.platform.clone(), self.1.clone());
         let state = if is_state_confirmed { cluster.control.get_state() } else { replica.get_provisional_state() };
+        let state = match self.3 {
+            DeferredPayloads::Withheld => state.include_deferred_expiries(),
+            DeferredPayloads::Read => state,
+        };
         let shards = ShardClient { cluster: cluster.clone(), state: state.clone(), user: self.2, is_last_attempt };
         let fetcher = Arc::new(Fetcher {
             platform: platform.clone(),
@@ -351,14 +371,15 @@ impl ScopedEngine {
 
 #[cfg(test)]
 mod tests {
-    use cbb_control_state::Fleet;
+
+    use cbb_control_state::{Command, Fleet, ImportCommand};
     use cbb_expiry::{ExpiryChange, Release};
     use cbb_format::{ChainId, FleetId, SequenceRange, StreamClass};
 
     use super::*;
 
     #[test]
-    fn change_of_the_expiry_set_outdates_an_answer() {
+    fn change_of_the_expiries_or_a_new_import_outdates_an_answer() {
         let fleet = Fleet { name: "fleet".to_owned(), id: FleetId(Default::default()), secret_seed: [0; 32] };
         let old = ControlState::new(fleet);
         let mut new = old.clone();
@@ -368,5 +389,15 @@ mod tests {
         assert!(new.expiry_set.apply_change(ExpiryChange::Release { chain: ChainId([1; 32]), release }));
         assert!(!has_same_registry(&old, &new));
         assert!(has_same_registry(&new, &new.clone()));
+        let release = Release { class: StreamClass::Sealed, sequences: Default::default(), received_until: 0 };
+        let changes = vec![ExpiryChange::Release { chain: ChainId([1; 32]), release }];
+        for command in [
+            ImportCommand::Begin { name: "disk".to_owned(), robots: ["cart".to_owned()].into(), time: 0 },
+            ImportCommand::DeferExpiries { known_holds: Default::default(), changes },
+        ] {
+            let mut new = old.clone();
+            new.apply(Command::Import(command)).unwrap();
+            assert!(!has_same_registry(&old, &new));
+        }
     }
 }

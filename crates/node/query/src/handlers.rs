@@ -170,7 +170,7 @@ impl Handlers {
         });
     }
 
-    /// Returns the local state's version if it contradicts the coordinator's older shard map.
+    /// Returns the local state's version if it contradicts the coordinator's older shard map or pending imports.
     fn find_newer_version(&self, shard: ShardId, epoch: u64, state_version: u64, robots: &[RobotId]) -> Option<u64> {
         let state = self.service.control.get_state();
         if state.version <= state_version {
@@ -179,7 +179,11 @@ impl Handlers {
         let is_member = (state.shards.get(shard))
             .is_some_and(|shard| shard.epoch == epoch && shard.list_nodes().contains(&self.service.node));
         let is_in_shard = |robot: &RobotId| state.robots.get(*robot).is_some_and(|robot| robot.shard == shard);
-        (!is_member || !robots.iter().all(is_in_shard)).then_some(state.version)
+        // The recovery of this replica can rest on an import, which the answer must name.
+        let is_imported =
+            |robot: &RobotId| state.robots.get(*robot).is_some_and(|robot| state.imports.has_robot(robot));
+        let has_new_import = state.imports.start_version > state_version && robots.iter().any(is_imported);
+        (!is_member || !robots.iter().all(is_in_shard) || has_new_import).then_some(state.version)
     }
 
     /// Runs a read that continues a query. It is never refused, which would waste the query's earlier reads.

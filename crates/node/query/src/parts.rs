@@ -142,7 +142,7 @@ impl Engine {
             let (engine, holders) = (engine.clone(), holders.clone());
             async move {
                 let (stream, sequences) = (request.section.stream, request.section.get_sequences());
-                request.expiry_set = engine.cluster.control.get_state().expiry_set.select_chains([stream.chain]);
+                request.expiry_set = engine.cluster.control.get_state().select_read_expiries(stream.chain);
                 let mut nodes = holders.rank_holders(&stream, &engine.list_replicas(&request.section));
                 let section = holders.call(&mut nodes, &request, |(), bytes| std::future::ready(Ok(bytes))).await;
                 let section: Bytes = section.ok_or_else(|| {

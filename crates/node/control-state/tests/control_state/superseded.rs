@@ -459,5 +459,9 @@ fn recovers_the_expiry_set_or_defers_it_while_a_later_hold_is_active() {
         recover_changes(&mut state, &old);
         assert_eq!(state.expiry_set.list_missing_changes(&old.expiry_set).len(), usize::from(has_later_hold));
         assert_eq!(state.imports.deferred_expiries.iter_chains(&HoldTimes::new()).count(), usize::from(has_later_hold));
+        let chain_set = state.select_read_expiries(Default::default());
+        for set in [&chain_set, &std::sync::Arc::new(state).include_deferred_expiries().expiry_set] {
+            assert_eq!(set.list_missing_changes(&old.expiry_set), []);
+        }
     }
 }

@@ -172,7 +172,8 @@ impl Service {
             if !selection.is_empty() {
                 let mut records = store.read_selected_records(&stream, selection, usize::MAX).await?.records;
                 records.retain(|record| request.can_match(record.get_summary()));
-                let (request, expiry_set) = (request.clone(), self.control.get_state().expiry_set.clone());
+                let (request, expiry_set) =
+                    (request.clone(), self.control.get_state().select_read_expiries(stream.chain));
                 let find_matches = move || request.find_matches(records, sequences, &expiry_set);
                 scan = self.platform.run_blocking(WorkClass::Query, find_matches).await?;
             }

@@ -99,7 +99,7 @@ impl<'a> SlicedQuery<'a> {
     }
 
     pub async fn run_next(&mut self) -> Result<Option<QueryResult>, String> {
-        let queries = self.node.queries.with_scope(cbb_evidence::SiteScope::All);
+        let queries = self.node.queries.with_scope(cbb_evidence::SiteScope::All).with_deferred_payloads();
         while let Some(slice) = self.pop_slice() {
             let Selection { from, to, .. } = slice;
             match queries.run_query_in_memory(slice.clone()).await {

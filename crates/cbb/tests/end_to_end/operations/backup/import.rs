@@ -1,10 +1,12 @@
 //! `cbb node import` of a data directory that a restore has left behind.
 
+use cbb_fleet_simulator::NodeFaults;
 use jiff::Timestamp;
 use serde_json::json;
 
 use super::{destroy_node, enroll_robot, record_event, restore_cluster};
 use crate::harness::{TestCluster, list_field, wait_until};
+use crate::node_faults::{FAULT_SETTING, set_faults, wait_for_problem};
 use crate::operations::workload::query_site;
 use crate::robot_faults::copy_directory;
 use crate::robot_session::{run_agent, select_since};
@@ -95,8 +97,9 @@ async fn import_of_an_old_disk_revives_no_payload_that_a_later_disk_has_expired(
 }
 
 #[tokio::test]
-async fn import_takes_over_the_expiries_that_an_unknown_hold_does_not_cover() {
-    let (cluster, start) = (TestCluster::start_with(3, "[archive]\nlocal_compaction = true\n").await, Timestamp::now());
+async fn import_withholds_and_then_expires_what_an_unknown_hold_does_not_cover() {
+    let settings = format!("{FAULT_SETTING}\n[archive]\nlocal_compaction = true\n");
+    let (cluster, start) = (TestCluster::start_with(3, &settings).await, Timestamp::now());
     for robot in ["cart", "gate"] {
         enroll_robot(&cluster, robot).await;
     }
@@ -123,16 +126,30 @@ async fn import_takes_over_the_expiries_that_an_unknown_hold_does_not_cover() {
         list_robots_with_payload().await.is_empty().then_some(())
     })
     .await;
+    // The old disk lacks the system entries of this run.
+    run_agent(&cluster, "cart", "", "").await.assert_success();
+    wait_for_copies(&cluster).await;
     restore_without_disks(&cluster).await;
     cluster.run("node import old-disk").await.assert_success();
     cluster.run(&format!("hold create claim {selection} --robot gate")).await.assert_success();
     assert_eq!(list_robots_with_payload().await, ["cart", "gate"]);
 
-    cluster.run("node import disk-0").await.assert_success();
-    wait_until("the holds have been evaluated", async || {
-        (!cluster.run("status").await.stdout.contains("are still served")).then_some(())
-    })
-    .await;
+    // Full disks accept the merge of the state, and delay the records, so the hold cannot be evaluated.
+    for index in 0..3 {
+        set_faults(&cluster, index, NodeFaults { available_bytes: Some(100 << 20), ..NodeFaults::default() });
+        wait_for_problem(&cluster, index, "disk is full").await;
+    }
+    let is_deferred = async || cluster.run("status").await.stdout.contains("until every hold has been evaluated");
+    let check_deferral = async {
+        wait_until("the expiries are deferred", async || is_deferred().await.then_some(())).await;
+        assert_eq!(list_robots_with_payload().await, [""; 0]);
+        assert!(is_deferred().await);
+        (0..3).for_each(|index| set_faults(&cluster, index, NodeFaults::default()));
+    };
+    tokio::join!(cluster.run("node import disk-0"), check_deferral);
+    wait_until("the import succeeds", async || (cluster.run("node import disk-0").await.status == 0).then_some(()))
+        .await;
+    wait_until("the holds have been evaluated", async || (!is_deferred().await).then_some(())).await;
     assert_eq!(list_robots_with_payload().await, ["gate"]);
 }
 
