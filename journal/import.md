@@ -80,7 +80,8 @@ A model that wrote none of this code checked it against the docs, on real proces
 
 An old image of the same disk beside a lost node still starts no import, because it looks like a restart. The fault model has that limit.
 The reports of a restore's empty disks race with its completion. If one comes later and a node is declared lost, an import awaits the destroyed disks.
-Its answers are true, and `cbb node abandon-import` ends it, so it was left.
+Its answers are true, and `cbb node abandon-import` ends it, so it was left. All four restores of the check ended that way for their one offline robot.
+After the fixes, the four scenarios above ran again. Every hash was served, and the false finding was gone.
 
 The check also reviewed `abandoned_import_of_lost_replicas_becomes_a_finding`. It used to wait for the pending import, and now requires it at once, which is stricter.
 

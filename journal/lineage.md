@@ -40,13 +40,14 @@ It now compares log positions, and allows 1.5 s where only a time is known.
 
 A model that wrote none of this code listed the docs' promises, and checked them on real processes. Each robot recorded 10 events a second, and the
 script kept every acknowledged hash. A reader queried several times a second, and each answer was compared with the hashes that were acknowledged before it.
-After the snapshot, a robot was enrolled, a token and a robot were revoked, and a hold was created. Each run ended with an export and `cbb verify`.
+After the snapshot, a robot was enrolled, a token and a robot were revoked, and a hold was created. Each run but the last ended with an export and `cbb verify`.
 
-| Scenario, with and without an archive | Result |
+| Scenario, by default with and without an archive | Result |
 |---|---|
 | Three restarts of all nodes, two of them by SIGKILL | No gap, no finding, and enrolments succeeded. All 189 answers had every hash |
 | One or two of three disks rolled back | No gap, and the revocations and the hold stayed in force. Every hash was served |
 | All disks rolled back | A gap opened. After the imports it closed, every hash was served, and the revocations and the hold were in force |
+| All disks rolled back without an archive, and the gap accepted | The lost period had an unconfirmed registry, a later window a confirmed one, and `cbb audit` exited with status 3 |
 
 Every export verified. With an archive, no confirmed answer lacked a hash without `replicas_unavailable` or `recorder_loss`. Without one, confirmed answers
 omitted the later robot until the first robot reconnected, which is the limit in the fault model. The check found no defect of the lineage check.
