@@ -101,6 +101,14 @@ async fn bench_audits_every_event_of_a_storm_with_defects_and_a_power_loss() {
     }
 }
 
+#[tokio::test]
+async fn memory_limit_applies_to_the_reported_peak() {
+    // The nodes reach their peak in the compaction that follows the load.
+    let (output, report) = run_bench("servers.memory_limit_bytes = 1").await;
+    let expected = format!("peak_rss_bytes={}, memory_limit_bytes=1", report["node_peak_rss_bytes"]);
+    assert!(output.status != 0 && report["violations"].to_string().contains(&expected), "{report:#}");
+}
+
 /// Runs a file of `scenarios/` with `options`, and returns the report of its passed audit.
 async fn run_reference_scenario(name: &str, options: &str) -> Value {
     let workspace = Workspace::new();

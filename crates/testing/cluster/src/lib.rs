@@ -22,4 +22,5 @@ pub use cluster::{ClusterOptions, Lifetime, LocalCluster};
 pub use error::ClusterError;
 pub use ports::reserve_addresses;
 pub use process::format_node_name;
+pub use setup::merge_tables;
 pub use status::{LocalClusterStatus, LocalNodeStatus};

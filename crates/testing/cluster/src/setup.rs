@@ -84,7 +84,8 @@ fn build_node_settings(directory: &Path, node_count: usize) -> Result<toml::Tabl
     })
 }
 
-fn merge_tables(base: &mut toml::Table, overrides: &toml::Table) {
+/// Applies `overrides` to the settings of a `node.toml`, key by key at every depth.
+pub fn merge_tables(base: &mut toml::Table, overrides: &toml::Table) {
     for (key, value) in overrides {
         match (base.get_mut(key), value) {
             (Some(toml::Value::Table(base)), toml::Value::Table(overrides)) => merge_tables(base, overrides),

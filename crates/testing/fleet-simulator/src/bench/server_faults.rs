@@ -93,7 +93,6 @@ pub async fn run_server_faults(
     }
     runner.heal_faults(i64::MAX).await?;
     runner.write_injected_faults()?;
-    runner.check_memory().await;
     Ok(runner.result)
 }
 
@@ -316,24 +315,6 @@ impl<'a> FaultRunner<'a> {
             }
         }
         Ok(())
-    }
-
-    async fn check_memory(&mut self) {
-        let limit_bytes = self.world.plan.scenario.servers.memory_limit_bytes.unwrap_or(u64::MAX);
-        for (index, usage) in self
-            .nodes
-            .meter
-            .measure_usage()
-            .await
-            .iter()
-            .enumerate()
-            .filter(|(_, usage)| usage.peak_rss_bytes > limit_bytes)
-        {
-            let name = format_node_name(index);
-            let message =
-                format_args!("{name}: peak_rss_bytes={}, memory_limit_bytes={limit_bytes}", usage.peak_rss_bytes);
-            self.result.add_violation(Check::NodeFailure, message);
-        }
     }
 }
 

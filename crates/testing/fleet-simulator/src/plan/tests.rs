@@ -62,3 +62,13 @@ fn later_settings_replace_single_keys_of_earlier_ones() {
     assert_eq!((settings.citations.share, settings.movement.pose_share), (0.2, 0.3));
     assert_eq!(settings.citations.count.sample(&mut rand::rng()), 3.0);
 }
+
+#[test]
+fn override_of_a_node_setting_keeps_the_other_node_settings() {
+    let overrides = ["servers.config.archive.interval_s = 7", "servers.config.worker_threads = 2"];
+    let expected = toml::toml! {
+        worker_threads = 2
+        archive = { directory = "..", hot_period_s = 5, interval_s = 7 }
+    };
+    assert_eq!(load_plan("steady-archive.toml", &overrides).scenario.servers.config, expected);
+}

@@ -24,7 +24,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio_util::sync::CancellationToken;
 
 use self::load::{LoadMonitor, Stage};
-use self::resources::{ResourceMeter, read_process_usage};
+use self::resources::{ResourceMeter, check_memory, read_process_usage};
 use self::worker::{WorkerRobots, Workers};
 use crate::SimError;
 use crate::audit::findings::check_findings;
@@ -143,6 +143,9 @@ pub async fn run_scenario(
         Ok(())
     };
     group.agree(measure_servers).await?;
+    if let Some(limit_bytes) = world.plan.scenario.servers.memory_limit_bytes.filter(|_| meter.is_local()) {
+        audit.merge(check_memory(&totals.final_usage, limit_bytes));
+    }
     let audit_start = Instant::now();
     measurements
         .audit

@@ -10,6 +10,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use procfs::process::Process;
 
+use crate::audit::violation::{AuditResult, Check};
+
 /// A node that does not answer within this time, such as a paused one, keeps its last reading.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -40,6 +42,17 @@ impl NodeUsage {
         self.process_cpu_seconds = cpu_seconds;
         self.peak_rss_bytes = self.peak_rss_bytes.max(peak_rss_bytes);
     }
+}
+
+/// Returns a violation for each node whose peak in `usages` exceeds `limit_bytes`.
+pub fn check_memory(usages: &[NodeUsage], limit_bytes: u64) -> AuditResult {
+    let mut result = AuditResult::default();
+    for (index, usage) in usages.iter().enumerate().filter(|(_, usage)| usage.peak_rss_bytes > limit_bytes) {
+        let name = cbb_cluster::format_node_name(index);
+        let message = format_args!("{name}: peak_rss_bytes={}, memory_limit_bytes={limit_bytes}", usage.peak_rss_bytes);
+        result.add_violation(Check::NodeFailure, message);
+    }
+    result
 }
 
 #[derive(Default)]

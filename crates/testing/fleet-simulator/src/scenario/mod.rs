@@ -202,6 +202,10 @@ fn extend_table(mut base: toml::Table, table: toml::Table) -> toml::Table {
             (Some(toml::Value::Table(old)), toml::Value::Table(new)) if key == "robots" => {
                 settings::merge_settings(&old, &new).into()
             }
+            (Some(toml::Value::Table(mut old)), toml::Value::Table(new)) if key == "servers" => {
+                cbb_cluster::merge_tables(&mut old, &new);
+                old.into()
+            }
             (Some(toml::Value::Table(mut old)), toml::Value::Table(new)) => {
                 old.extend(new);
                 old.into()
