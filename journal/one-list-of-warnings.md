@@ -28,4 +28,4 @@ neighbour. It is now below or above its own marker. The first attempt was covere
 
 **Independent check.** A model that wrote none of this asked a running cluster six questions: a complete window, an unknown type, a window before any robot, an unsealed robot, a crashed one, and a
 cluster with one node of three. `query` in four formats, `export`, `verify`, Python's query and verification, and the report had the same warnings, and `--require-complete` agreed with `is_complete`.
-A search and a count had the same exit status, with two differences in their lists: neither has `no_robots`, and a count without a quorum lacks `fork_absence_unconfirmed`. Those remain. The page was not tried.
+A search and a count had the same exit status, with two differences in their lists: neither had `no_robots`, and a count without a quorum lacked `fork_absence_unconfirmed`. A search took its warnings from the header of its loaded matches, and a count loads none. Both warnings now follow from the scan. The page was not tried.

@@ -11,10 +11,9 @@ const MAX_NAMED_GAPS: usize = 4;
 impl EvidenceHeader {
     /// Returns a warning for each thing that the recorder could not confirm. Searches and explanations have them too.
     pub fn list_warnings(&self) -> Vec<Warning> {
-        let fork_message = "Too few replicas answered to rule out an unknown fork.";
         let warnings = [
             (!self.is_registry_confirmed).then(Warning::from_unconfirmed_registry),
-            (!self.is_fork_absence_confirmed).then(|| Warning::new(WarningKind::ForkAbsenceUnconfirmed, fork_message)),
+            (!self.is_fork_absence_confirmed).then(Warning::from_unconfirmed_fork_absence),
         ];
         warnings.into_iter().flatten().chain(self.registry_gaps.iter().take(MAX_NAMED_GAPS).map(describe_gap)).collect()
     }
@@ -49,8 +48,7 @@ pub(crate) fn list_answer_warnings(header: &EvidenceHeader, summary: &AnswerSumm
         let message = "This is the proof of a path. It has no window, and covers no robot.";
         warnings.push(Warning::new(WarningKind::PathWithoutCoverage, message));
     } else if summary.covered.is_empty() && summary.incomplete.is_empty() {
-        let message = "No robot of this question was at the site during the window. Check the date.";
-        warnings.push(Warning::new(WarningKind::NoRobots, message));
+        warnings.push(Warning::from_empty_selection());
     }
     let is_omitted = |robot: &&String| summary.selected.binary_search(robot).is_err();
     let omitted_robots = Vec::from_iter(summary.unlocated.iter().filter(is_omitted));

@@ -8,6 +8,7 @@ use cbb_control_state::Site;
 use cbb_evidence::{Answer, Event, Reason, Selection};
 use cbb_format::SequenceRange;
 use cbb_platform::WorkClass;
+use cbb_warning::Warning;
 use tokio::time::Instant;
 
 use crate::context_budget::BLOCK_ENTRIES;
@@ -134,6 +135,7 @@ impl Session {
         let is_shared = sites.iter().all(|site| site.time_zone == sites[0].time_zone);
         let time_zone = if is_shared { &sites[0].time_zone } else { "UTC" };
         let mut fields = SearchFields::new(time_zone, outcome.reasons, outcome.is_timed_out, &answer);
+        fields.warnings.extend((!outcome.has_robots).then(Warning::from_empty_selection));
         let filters = Vec::from_iter(search.selections.iter().zip(sites).map(|(selection, site)| {
             search.create_filter(selection, &site.list_zone_maps(selection.from, selection.to), &site.zones)
         }));

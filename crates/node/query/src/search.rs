@@ -66,7 +66,7 @@ pub(crate) struct SearchFields {
     pub(crate) timed_out: bool,
     /// Whether a warning says that a match can be missing.
     incomplete: bool,
-    warnings: Vec<Warning>,
+    pub(crate) warnings: Vec<Warning>,
     pub(crate) unknown_types: Vec<String>,
     pub(crate) possibly_incomplete: Vec<UnsearchedRobot>,
     #[serde(flatten)]
@@ -95,8 +95,17 @@ impl SearchFields {
         }
     }
 
+    fn lacks_replicas(&self) -> bool {
+        self.possibly_incomplete.iter().any(|robot| robot.reason == Reason::ReplicasUnavailable.as_str())
+    }
+
     /// Completes `warnings` from the other fields, and sets `incomplete`.
     fn add_warnings(&mut self) {
+        // The header of the answer knows only the shards of the loaded matches, and a count loads few or none.
+        let fork_warning = Warning::from_unconfirmed_fork_absence();
+        if self.lacks_replicas() && !self.warnings.contains(&fork_warning) {
+            self.warnings.push(fork_warning);
+        }
         if self.timed_out {
             let message = "The search timed out. Narrow the range, name a robot or a type, or raise the timeout.";
             self.warnings.push(Warning::new(WarningKind::TimedOut, message));
@@ -228,6 +237,7 @@ impl Search {
         let mut fields = SearchFields::new(&header.site.time_zone, reasons, false, answer);
         fields.warnings.extend(warning);
         let summary = answer.get_summary();
+        fields.warnings.extend(summary.warnings.iter().find(|warning| warning.kind == WarningKind::NoRobots).cloned());
         for robot in summary.covered.iter().chain(summary.incomplete.iter().map(|span| &span.robot)) {
             if !is_in_area && selection.accepts_robot(robot) && summary.selected.binary_search(robot).is_err() {
                 fields.add_robot(robot, "not_in_bundle");
@@ -332,10 +342,8 @@ impl Search {
         fields.add_warnings();
         fields.sites = self.selections.iter().map(|selection| selection.site.clone()).collect();
         fields.event_sites = matches.iter().map(|(_, site)| (*site).to_owned()).collect();
-        let lacks_replicas =
-            fields.possibly_incomplete.iter().any(|it| it.reason == Reason::ReplicasUnavailable.as_str());
         EventList {
-            lacks_replicas,
+            lacks_replicas: fields.lacks_replicas(),
             ..EventList::new(&fields, "events", matches.iter().map(|(event, _)| event.id()).collect())
         }
     }

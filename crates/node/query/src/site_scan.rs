@@ -48,6 +48,8 @@ pub(crate) struct ScanOutcome {
     /// By group index and robot: the deletions that its scan met.
     expiries: BTreeMap<(usize, RobotId), ScanExpiry>,
     pub(crate) is_timed_out: bool,
+    /// Whether any selected robot was in a searched site during its window.
+    pub(crate) has_robots: bool,
     /// One element per group: the scanned part, from 0 to 1.
     fractions: Vec<f64>,
 }
@@ -95,6 +97,7 @@ impl Session {
             reasons: BTreeMap::new(),
             expiries: BTreeMap::new(),
             is_timed_out: false,
+            has_robots: !groups.is_empty(),
             fractions: vec![0.0; groups.len()],
         };
         let scan = SiteScan { session: self, search, deadline, outcome: outcome.into() };

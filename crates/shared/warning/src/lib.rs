@@ -150,6 +150,17 @@ impl Warning {
                        and the rest of this answer can be outdated.";
         Self::new(WarningKind::RegistryUnconfirmed, message)
     }
+
+    /// Returns the warning of every answer for which a shard had no quorum.
+    pub fn from_unconfirmed_fork_absence() -> Self {
+        Self::new(WarningKind::ForkAbsenceUnconfirmed, "Too few replicas answered to rule out an unknown fork.")
+    }
+
+    /// Returns the warning of every answer whose selection has no robot.
+    pub fn from_empty_selection() -> Self {
+        let message = "No robot of this question was at the site during the window. Check the date.";
+        Self::new(WarningKind::NoRobots, message)
+    }
 }
 
 /// Returns whether the answer that has `warnings` is known to lack nothing.

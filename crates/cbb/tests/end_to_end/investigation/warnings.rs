@@ -45,6 +45,38 @@ async fn unconfirmed_registry_is_incomplete_although_no_known_robot_is() {
 }
 
 #[tokio::test]
+async fn search_and_count_warn_of_no_robots_and_of_a_missing_quorum_as_a_query_does() {
+    let cluster = start_with_robots("", &[]).await;
+    let assert_warning_count = async |selection: &str, kind: &str, expected_count: usize| {
+        for command in ["query", "search", "search --count", "search --type absent"] {
+            let document = cluster.run(&format!("{command} {selection} --format json")).await.parse_json();
+            let count = list_kinds(&document).into_iter().filter(|listed_kind| *listed_kind == kind).count();
+            assert_eq!(count, expected_count, "{kind} in {command} {selection}: {document}");
+        }
+    };
+    let selection = "--site plant --from 2020-01-01T00:00:00Z --to 2020-01-01T00:00:30Z";
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    assert_warning_count(selection, "no_robots", 1).await;
+    assert_warning_count(OFFLINE, "no_robots", 1).await;
+
+    let cluster_start = Timestamp::now();
+    enroll_robot(&cluster, "cart").await;
+    record_event(&cluster, "cart", json!({"type": "brake"})).await;
+    let selection = close_window(&cluster, cluster_start, &["cart"]).await;
+    assert_warning_count(&selection, "no_robots", 0).await;
+    assert_warning_count(&selection, "fork_absence_unconfirmed", 0).await;
+
+    let request = cbb_api::Request::get("/v1/robots/status").with_parameter("site", Some("plant"));
+    let client = cluster.nodes.client().with_single_endpoint(2);
+    let has_robot =
+        async || client.fetch_json::<Value>(&request).await.ok().filter(|list| list["robots"][0].is_object());
+    wait_until("node-3 knows the robot", has_robot).await;
+    cluster.nodes.kill_node(0).await.unwrap();
+    cluster.nodes.kill_node(1).await.unwrap();
+    assert_warning_count(&selection, "fork_absence_unconfirmed", 1).await;
+}
+
+#[tokio::test]
 async fn findings_name_a_failed_follower_and_do_not_doubt_the_registry() {
     let cluster = start_with_robots("", &[]).await;
     let follower_index = (crate::monitoring::find_leader_index(&cluster).await + 1) % 3;
