@@ -170,17 +170,8 @@ fn is_shard_tree(record: &StoredRecord) -> bool {
     decoded.iter_entries().any(|entry| entry.event_type.starts_with("cbb.log.tree"))
 }
 
-#[tokio::test]
-async fn ranges_are_logged_again_if_every_replica_loses_an_earlier_tree() {
-    let cluster = TestCluster::start().await;
-    let _witness = start_witness(&cluster, "insurer").await;
-    enroll_robot(&cluster, "cart").await;
-    let start = Timestamp::now();
-    for _ in 0..2 {
-        record_event(&cluster, "cart").await;
-        export_until(&cluster, &select_since(start), "before.cbb", "witnessed_before").await;
-    }
-    let selection = select_since(start);
+/// Restarts all nodes without the first shard tree that was received at or after `min_time`.
+async fn remove_first_tree(cluster: &TestCluster, min_time: i64) {
     for index in 0..3 {
         cluster.nodes.kill_node(index).await.unwrap();
     }
@@ -195,6 +186,7 @@ async fn ranges_are_logged_again_if_every_replica_loses_an_earlier_tree() {
         replicas.push((store, records));
     }
     let trees = replicas.iter().flat_map(|(_, records)| records).filter(|record| is_shard_tree(record));
+    let trees = trees.filter(|record| record.get_summary().received_at >= min_time);
     let first_tree = trees.min_by_key(|record| record.get_summary().received_at).unwrap().clone();
     let recorder = first_tree.get_summary().stream.robot;
     for (store, mut records) in replicas {
@@ -207,6 +199,20 @@ async fn ranges_are_logged_again_if_every_replica_loses_an_earlier_tree() {
         cluster.nodes.start_node(index).await.unwrap();
     }
     cluster.nodes.wait_until_ready().await.unwrap();
+}
+
+#[tokio::test]
+async fn ranges_are_logged_again_if_every_replica_loses_an_earlier_tree() {
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    let start = Timestamp::now();
+    for _ in 0..2 {
+        record_event(&cluster, "cart").await;
+        export_until(&cluster, &select_since(start), "before.cbb", "witnessed_before").await;
+    }
+    let selection = select_since(start);
+    remove_first_tree(&cluster, i64::MIN).await;
 
     let document = export_until(&cluster, &selection, "after.cbb", "witnessed_before").await;
     assert_eq!((&document["event_count"], &document["first_version"]["first"]), (&json!(2), &json!(["cart"])));

@@ -49,8 +49,8 @@ pub use bundle::{
     BUNDLE_MAGIC, BundleContents, BundleVersion, BundleWriter, Claims, DecodedSection, ExportInfo, FirstLeafEnds,
     FirstVersionStatus, LogRange, LogStatus, LoggedMap, Manifest, PartSection, RangeStatus, Redaction, Report, Roster,
     RosterStatus, Section, SectionEvaluator, Statement, VerifiedBundle, encode_proofs_section,
-    encode_query_registry_section, encode_registry_section, encode_robot_section, get_preamble, is_roster_contradicted,
-    read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
+    encode_query_registry_section, encode_registry_section, encode_robot_section, find_first_leaf_sequences,
+    get_preamble, is_roster_contradicted, read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
 };
 pub use cbb_causality::{
     Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Polygon, Reason, Relation, RelationKind, TimeBasis,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use cbb_expiry::{ExpiryChange, ExpirySet};
-use cbb_format::{Hash, RobotId, SequenceRange, ShardId, StreamKey, TimeInterval, Timestamp};
+use cbb_format::{Hash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Summary, TimeInterval, Timestamp};
 use cbb_storage::DamageReport;
 
 use crate::{ArchiveError, ExpiryCounts, RetentionPlan, StreamSequences};
@@ -106,6 +106,12 @@ pub trait Cluster: Send + Sync {
         sequences: SequenceRange,
         time: Timestamp,
     ) -> Result<Vec<LogLeaf>, String>;
+
+    /// Returns the entries of the leaves that a proof of `record` needs, if a witness reads the leaves. Such a witness
+    /// accepts only its first leaves, which the log can have lost. It must fail while those are unknown.
+    async fn find_first_leaves(&self, _record: &Summary) -> Result<Option<SequenceSet>, String> {
+        Ok(None)
+    }
 
     /// Logs `batch` before it takes effect. It must fail if a rule or hold has changed since the plan.
     async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String>;

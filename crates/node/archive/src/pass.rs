@@ -379,9 +379,8 @@ impl Context {
     pub async fn add_proof_sequences(&self, mut record: Summary, needed: &mut SequenceSet) -> Result<(), ArchiveError> {
         let stream = record.stream;
         for _ in 0..MAX_OVERLAPPING_RECORDS {
-            let leaves = self.cluster.list_leaves(stream, record.range.sequences, record.received_at).await;
-            let leaves = match leaves {
-                Ok(leaves) => leaves.iter().map(|leaf| leaf.sequences).collect(),
+            let leaves = match self.find_needed_leaves(&record).await {
+                Ok(leaves) => leaves,
                 // The log's trees are in the archive too, and a destroyed one must not stop retention for ever.
                 Err(error) => {
                     tracing::warn!(error, "cannot read a leaf, so retention keeps every header that it can have");
@@ -396,6 +395,15 @@ impl Context {
             record = longest;
         }
         Ok(())
+    }
+
+    /// Returns the entries of the leaves that a proof of `record` needs.
+    async fn find_needed_leaves(&self, record: &Summary) -> Result<SequenceSet, String> {
+        if let Some(sequences) = self.cluster.find_first_leaves(record).await? {
+            return Ok(sequences);
+        }
+        let leaves = self.cluster.list_leaves(record.stream, record.range.sequences, record.received_at).await?;
+        Ok(leaves.iter().map(|leaf| leaf.sequences).collect())
     }
 
     /// Returns the blocks that can share a leaf with `record`, by their clocks.

@@ -47,7 +47,7 @@ const PAYLOAD_BYTES: u64 = 8192;
 const EVENT_COUNT: u64 = 100;
 
 /// Returns [`EVENT_COUNT`] events with incompressible payloads.
-fn create_events(event_type: &str) -> Vec<Value> {
+pub fn create_events(event_type: &str) -> Vec<Value> {
     use base64::prelude::{BASE64_STANDARD, Engine};
     let create_event = |_| {
         let mut payload = [0; PAYLOAD_BYTES as usize];

@@ -149,3 +149,40 @@ async fn robot_that_was_elsewhere_has_its_entries_exported_if_its_seals_are_late
         assert_eq!(list_codes(&document, "attested").contains(&"elsewhere_stored"), has_only_seals, "{document}");
     }
 }
+
+#[tokio::test]
+async fn retention_keeps_the_headers_of_a_first_leaf_that_only_the_witness_has() {
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    export_until(&cluster, &record_event(&cluster, "cart").await, "first.cbb", "witnessed_before").await;
+    // The backlog has several segments, which arrive together and share a leaf.
+    let (start, mut events) = (Timestamp::now(), vec![json!({"type": "speed_limit", "retained": true})]);
+    events.extend((0..4).flat_map(|_| crate::history::create_events("lidar")));
+    crate::investigation::record_with(&cluster, "cart", "--offline", &events).await;
+    let upload_time = Timestamp::now().as_nanosecond() as i64;
+    for _ in 0..2 {
+        record_event(&cluster, "cart").await;
+        export_until(&cluster, &select_since(start), "before.cbb", "witnessed_before").await;
+    }
+    remove_first_tree(&cluster, upload_time).await;
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    wait_until("the backlog has expired", async || {
+        cluster.run("retention apply").await;
+        let answer = run_query(&cluster, &format!("{} --type lidar", select_since(start))).await;
+        list_field(&answer["incomplete"], "reason").contains(&"expired").then_some(())
+    })
+    .await;
+    cluster.run("retention set --other-types --max-age 1d").await.assert_success();
+
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "drive"})).await;
+    crate::investigation::wait_for_event_age(&cluster, "--type drive", 2).await;
+    let start = Timestamp::now();
+    agent.save_event(json!({"type": "brake"})).await;
+    agent.finish().await;
+    let selection = crate::investigation::close_window(&cluster, start, &["cart"]).await;
+    assert!(list_field(&run_query(&cluster, &selection).await["events"], "type").contains(&"speed_limit"));
+    let document = export_until(&cluster, &selection, "after.cbb", "witnessed_before").await;
+    assert_eq!((&document["covered"], &document["first_version"]["first"]), (&json!(["cart"]), &json!(["cart"])));
+}

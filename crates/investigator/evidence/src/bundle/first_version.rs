@@ -3,9 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_format::{ChainId, Hash, NANOSECONDS_PER_SECOND, Seal, SequenceRange, SequenceSet};
+use cbb_format::{ChainId, FleetId, Hash, NANOSECONDS_PER_SECOND, Seal, SequenceRange, SequenceSet, StreamKey};
 use cbb_merkle::{
     ConfirmedLeaf, LogPolicy, LogProofs, LoggedRoster, RangeLeaf, RosterConflict, Statement, WitnessView,
+    format_log_scope,
 };
 use serde::Serialize;
 
@@ -58,6 +59,26 @@ pub fn is_roster_contradicted(proofs: &LogProofs, selection: &Selection) -> bool
         matches!(&signed.statement, Statement::Roster { conflicts, .. }
             if conflicts.iter().any(|conflict| is_relevant(conflict, selection)))
     })
+}
+
+/// Returns the entries of each leaf in `proofs` that a bundle with `sequences` of `stream` can need, including the first
+/// leaves that a witness supplies. Returns `None` unless each witness that reads the leaves has stated one for each entry.
+pub fn find_first_leaf_sequences(
+    proofs: &LogProofs,
+    policy: &LogPolicy,
+    fleet: FleetId,
+    stream: StreamKey,
+    sequences: SequenceRange,
+) -> Option<SequenceSet> {
+    let is_of_stream = |leaf: &RangeLeaf| (leaf.chain, leaf.class) == (stream.chain.0, get_class_code(stream.class));
+    let has_stated_all = |view: &WitnessView| {
+        let leaves = view.leaves.values().flatten().filter(|first| is_of_stream(&first.leaf));
+        SequenceSet::from_iter(leaves.flat_map(iter_ranges)).covers(sequences)
+    };
+    let leaves = proofs.iter_leaves().filter(|leaf| is_of_stream(leaf));
+    let views = proofs.verify_statements(policy, &format_log_scope(fleet)).ok()?;
+    (views.iter().all(has_stated_all))
+        .then(|| leaves.map(|leaf| SequenceRange::new(leaf.first_sequence, leaf.last_sequence)).collect())
 }
 
 impl Answer {

@@ -22,7 +22,7 @@ mod writer;
 
 pub use container::get_preamble;
 pub use container::{MAGIC as BUNDLE_MAGIC, Section};
-pub use first_version::{FirstLeafEnds, FirstVersionStatus, is_roster_contradicted};
+pub use first_version::{FirstLeafEnds, FirstVersionStatus, find_first_leaf_sequences, is_roster_contradicted};
 pub use log_alignment::LogRange;
 pub use log_junction::RangeStatus;
 pub use manifest::{Claims, ExportInfo, Manifest, Redaction};

@@ -13,6 +13,7 @@ mod unlinked_ends;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use cbb_archive::{
     Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, LogLeaf, RetentionPlan, ShardView, StreamSequences,
@@ -25,10 +26,11 @@ use cbb_expiry::{ExpiryChange, ExpirySet};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
     ChainId, Citation, Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, ShardId, StreamKey,
-    TimeInterval, Timestamp,
+    Summary, TimeInterval, Timestamp,
 };
 use cbb_platform::{Clock, Platform};
 use cbb_storage::{DamageReport, Store};
+use cbb_transparency::{ProofRequest, RangeRequest};
 pub use hold_check::list_expired_robots;
 pub use holds::convert_hold;
 pub use salvaged_copies::{CopyStatus, find_salvaged_copies};
@@ -243,13 +245,27 @@ impl Cluster for NodeCluster {
         sequences: SequenceRange,
         time: Timestamp,
     ) -> Result<Vec<LogLeaf>, String> {
-        let range = cbb_transparency::RangeRequest { robot: stream.robot, chain: stream.chain, sequences };
+        let range = RangeRequest { robot: stream.robot, chain: stream.chain, sequences };
         let leaves = self.get_node()?.transparency.list_leaves(range, time).await.map_err(|error| error.to_string())?;
         Ok(Vec::from_iter(leaves.into_iter().map(|leaf| LogLeaf {
             sequences: SequenceRange::new(leaf.first_sequence, leaf.last_sequence),
             last_hash: cbb_format::Hash(leaf.last_hash),
             received_at: leaf.last_received_ns,
         })))
+    }
+
+    async fn find_first_leaves(&self, record: &Summary) -> Result<Option<SequenceSet>, String> {
+        let (node, state) = (self.get_node()?, self.control.get_state());
+        let policy = state.transparency.settings.build_policy();
+        if !policy.witnesses.iter().any(|key| key.reads_leaves()) {
+            return Ok(None);
+        }
+        let (stream, sequences) = (record.stream, record.range.sequences);
+        let ranges = vec![RangeRequest { robot: stream.robot, chain: stream.chain, sequences }];
+        let request = ProofRequest { site: None, window_end_ns: record.received_at, ranges, timeout: Duration::ZERO };
+        let proofs = node.transparency.prove(&request).await.map_err(|error| error.to_string())?;
+        let leaves = cbb_evidence::find_first_leaf_sequences(&proofs, &policy, state.fleet.id, stream, sequences);
+        leaves.map(Some).ok_or_else(|| format!("a witness has stated no first leaf for sequences {sequences}"))
     }
 
     async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String> {
