@@ -14,9 +14,10 @@ so the expired span after it reached back across the loss.
 ## After a wiped spool
 
 The same happened to the `not_sealed` window before a new chain, once that chain had expired. Its first tombstone starts in boot 0, which has no anchor,
-so nothing bounded the hole from below. Retention now keeps the headers of such a chain's first three entries and of its first anchor. A chain whose
-start an earlier release has deleted keeps the second reason.
+so nothing bounded the hole from below. Retention now keeps the headers of such a chain's first three entries and of its first anchor.
 
-**Rejected on paper.** An attested start from the tombstones, which do not have the clocks of the first boot's start.
+**Chains that 0.1.0 deleted.** A tombstone that starts in boot 0 lacks the clocks of the first boot's start, and we first took that for the end of the evidence.
+It does keep the first anchor. If that is of boot 1, no event precedes the start of its monotonic clock, so a window before a reboot is only `not_sealed`.
+Without a reboot, a chain that started offline before the window leaves the same tombstone, and the fault model says so. The test is `tombstone_of_0_1_0_does_not_expire_a_window_before_its_reboot`.
 
 **Test.** `window_before_a_wiped_spool_does_not_expire_with_the_next_chain`, with and without a predecessor in `clock.toml`. It failed without the fix.

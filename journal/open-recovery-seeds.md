@@ -141,6 +141,11 @@ is missing. Here the end, 34, is present, so the leaf is matched, but proves onl
 **Built.** Both verifiers treat the part of a matched leaf before a hole like a leaf without its end: `Overlapping` if the robot is incomplete. A forger gains nothing, since omitting the end already gives that verdict.
 A covered robot still fails, because the unproven entries could be a forged anchor or pose.
 
+**The covered robot.** No verifier can accept those entries, so retention must not make the hole. If a witness reads the leaves, retention requests the proofs
+of each kept record as an export does, and keeps the headers of the supplied leaves too. While a witness has stated no first leaf for the record, it keeps the blocks within 2.5 s.
+Rejected on paper: always keeping those blocks, since one segment of a backlog can be a longer leaf; and omitting the unproven entries from the bundle, which would drop a retained event that the query lists.
+The test is `retention_keeps_the_headers_of_a_first_leaf_that_only_the_witness_has`. It loses a tree, and does not replay the seed.
+
 **Tests.** The vectors `hole-inside-first-leaf` and `hole-inside-first-leaf-of-covered-robot`.
 
 ## Wrong guesses

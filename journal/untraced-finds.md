@@ -9,8 +9,6 @@
 |---|---|---|
 | A scoped user's `overflow` or `unclean_restart` span starts earlier than an administrator's | Two random histories; one only since 143f41c1 | `has_verdicts_of` compares reasons, not bounds. Comparing bounds would export more of another site |
 | A scoped bundle lists an event of the window that its query does not | One random history | |
-| After a salvage drops one branch's extent, unreadable events are `recorder_loss` | 2 of 2 runs | |
-| A branch's destroyed events have only the reason `fork` | Reproduced with a destroyed branch of 20 events beside one of 50; one of 100 has `recorder_loss` | The other branch has those sequences, so there is no hole. A first attempt, which attested the spans of the dropped extents, gave no span in that test; the cause was not found |
 | An export marked 115 acknowledged context events of a forked robot `saved: false` | Once, without a fault | |
 | Replicas read one archived range of a forked robot up to 2,600 times a minute, and one recovered for over 60 s | Two runs that saturated their store | Uncached reads in `confirm_archived` |
 | `retention apply` fails on a full archive | In a load run | It writes the replacement first |

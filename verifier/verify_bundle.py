@@ -821,6 +821,7 @@ class RobotRecord(JsonObject):
     unlinked_sequences: list[tuple[Bytes32, U64, U64]] = []
     returned_ranges: list[tuple[Bytes32, U64, U64]] = []
     preceding_ranges: list[tuple[Bytes32, U64, U64, Bytes32]] = []
+    lost_spans: list[tuple[Bytes32, U64, I64, I64]] = []
 
 
 class PresenceRecord(JsonObject):
@@ -970,6 +971,7 @@ def load_robot(state: RobotState, header: Header) -> Robot:
         seals, references, holes = record.seals, record.references, record.holes
     version_4_ranges = state.record.unlinked_sequences + state.record.returned_ranges
     is_valid = is_valid and (header.version >= 4 or not version_4_ranges)
+    is_valid = is_valid and (header.version >= 4 or not state.record.lost_spans)
     is_valid = is_valid and (header.version >= 4 or not state.record.preceding_ranges)
     require(is_valid, f"robot {state.record.name!r} has the fields of another version")
 
@@ -2549,11 +2551,13 @@ def find_hole_cause(robot: Robot, hole: Hole) -> str:
     return find_cause(robot, robot.record.chains[0].id, first, last, default)
 
 
-def find_expiries_outside_trunks(robot: Robot) -> Iterator[MissingSpan]:
-    """Yield what has expired of revoked keys, salvaged tails and replaced chains."""
-    for chain, sequence, start, end in robot.record.expired_spans:
-        time = find_trunk_time(robot, chain, sequence)
-        yield MissingSpan(Interval(start if time is None else max(start, time), end), "expired")
+def find_spans_outside_trunks(robot: Robot) -> Iterator[MissingSpan]:
+    """Yield the lost branches, and what has expired of revoked keys, tails and replaced chains."""
+    attested = {"expired": robot.record.expired_spans, "recorder_loss": robot.record.lost_spans}
+    for reason, spans in attested.items():
+        for chain, sequence, start, end in spans:
+            time = find_trunk_time(robot, chain, sequence)
+            yield MissingSpan(Interval(start if time is None else max(start, time), end), reason)
     for chain, first, last in robot.record.expired_payloads:
         for branch in robot.branches:
             if branch.chain == chain and branch.entry_class != SEALED:
@@ -2592,7 +2596,7 @@ def assess_robot(robot: Robot, header: Header) -> None:
         ]
         robot.missing_spans = clip_spans(holes, site_windows) or clip_spans(spans, site_windows)
         if header.version >= 3:
-            robot.missing_spans += clip_spans([*find_expiries_outside_trunks(robot)], site_windows)
+            robot.missing_spans += clip_spans([*find_spans_outside_trunks(robot)], site_windows)
         if not robot.state.is_available and (header.version >= 3 or not robot.missing_spans):
             robot.is_coverage_withdrawn, reason = header.version < 3, "replicas_unavailable"
             robot.missing_spans = [span for span in robot.missing_spans if span.reason != reason]

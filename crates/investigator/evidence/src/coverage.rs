@@ -5,7 +5,7 @@ use cbb_causality::{
     TimeBasis, Window, find_missing_spans, find_presence_range,
 };
 use cbb_format::system::is_system_type;
-use cbb_format::{EntryDelay, Seal, SourceDescription, StreamClass};
+use cbb_format::{ChainId, EntryDelay, Seal, SourceDescription, StreamClass};
 
 use crate::chain::{Branch, find_entry};
 use crate::fork_expiry::list_expired_spans;
@@ -89,6 +89,7 @@ pub(crate) fn assess_coverage(
     if header.version >= BundleVersion::V3 {
         assessor.add_expiries_outside_trunks();
     }
+    assessor.add_attested_spans(Reason::RecorderLoss, &robot.record.lost_spans);
     if !robot.is_available {
         assessor.add_unavailable_window();
     }
@@ -136,13 +137,18 @@ impl Assessor<'_> {
         self.add_missing_span(MissingSpan::new(reason, self.window), &last_zone);
     }
 
+    /// Adds `spans`, which have the form of [`crate::RobotRecord::expired_spans`].
+    fn add_attested_spans(&mut self, reason: Reason, spans: &[(ChainId, u64, i64, i64)]) {
+        for &(chain, sequence, from, to) in spans {
+            let earliest = self.robot.find_trunk_time(chain, sequence).unwrap_or(from);
+            self.add_missing_span(MissingSpan::new(reason, Window { from: from.max(earliest), to }), "");
+        }
+    }
+
     /// Adds what has expired of revoked keys, salvaged tails and replaced chains, whose events a query would list.
     fn add_expiries_outside_trunks(&mut self) {
         let (robot, mut spans) = (self.robot, Vec::new());
-        for &(chain, sequence, from, to) in &robot.record.expired_spans {
-            let earliest = robot.find_trunk_time(chain, sequence).unwrap_or(from);
-            spans.push((Window { from: from.max(earliest), to }, ""));
-        }
+        self.add_attested_spans(Reason::Expired, &robot.record.expired_spans);
         for branch in robot.branches.iter().filter(|branch| branch.class != StreamClass::Sealed) {
             for &(_, first, last) in robot.record.expired_payloads.iter().filter(|it| it.0 == branch.chain) {
                 let start = branch.entries.partition_point(|entry| entry.sequence < first);

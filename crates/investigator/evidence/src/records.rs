@@ -110,12 +110,24 @@ pub struct RobotRecord {
     /// From version 4.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub preceding_ranges: Vec<PrecedingRange>,
+    /// The parts of the window with destroyed entries of a forked chain, in the form of `expired_spans`. Another branch
+    /// can have their sequences, so that they leave no hole. From version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_spans: Vec<(ChainId, u64, i64, i64)>,
 }
 
 /// Hash-linked entries: their chain, their first and last sequence, and the last one's hash.
 pub type PrecedingRange = (ChainId, u64, u64, cbb_format::Hash);
 
 impl RobotRecord {
+    /// Returns whether the record has a field that no version before 4 has.
+    pub(crate) fn has_version_4_field(&self) -> bool {
+        !(self.unlinked_sequences.is_empty()
+            && self.returned_ranges.is_empty()
+            && self.preceding_ranges.is_empty()
+            && self.lost_spans.is_empty())
+    }
+
     /// Returns the defects, without the parts of each `RecorderLoss` that are in `returned_ranges`.
     pub(crate) fn list_current_defects(&self) -> Vec<DefectRecord> {
         let mut defects = self.defects.clone();

@@ -89,6 +89,7 @@ impl RobotRecord {
             unlinked_sequences: Vec::new(),
             returned_ranges: Vec::new(),
             preceding_ranges: Vec::new(),
+            lost_spans: Vec::new(),
             fixed_locations: state.get_fixed_locations(robot.id).to_vec(),
             defects: state
                 .findings

@@ -368,6 +368,7 @@ impl Archive {
         if context.is_shared {
             tasks.spawn(update_links_periodically(context.clone()));
             tasks.spawn(follow_losses(context.clone()));
+            context.store.update_destroyed_extents(|summaries| *summaries = None);
             tasks.spawn(poll_lost_objects(context.clone()));
         } else {
             tasks.spawn(follow_expiry_set(context.clone()));

@@ -370,7 +370,10 @@ impl Context {
                 ..ImportBatch::default()
             };
             self.store.import_extents(batch, checkpoint.advance(Some(encode(&position)))).await?;
-            self.has_dropped_extent.store(true, Ordering::Relaxed);
+            self.store.update_destroyed_extents(|summaries| {
+                self.has_dropped_extent.store(true, Ordering::Relaxed);
+                summaries.iter_mut().for_each(|known| known.extend(lost.iter().map(|extent| extent.summary.clone())));
+            });
         }
         Ok(())
     }

@@ -104,7 +104,10 @@ impl Context {
             if self.intact_extents.lock().contains(&id) {
                 continue;
             }
+            let is_reported = losses[&extent.summary.stream].covers(extent.summary.range.sequences);
             match self.is_destroyed(extent, are_candidates).await {
+                // The loss can be of another branch. The extent is only unreadable until its own loss is reported.
+                Ok(true) if !is_reported && !are_candidates => {}
                 Ok(true) => drop(ids.insert(id)),
                 Ok(false) => match self.has_only_lost_blocks(extent, &losses[&extent.summary.stream], &extents).await {
                     Ok(None) => drop(self.intact_extents.lock().insert(id)),
@@ -273,17 +276,24 @@ pub(crate) async fn follow_losses(context: Arc<Context>) {
 
 /// Imports dropped extents again once their objects have returned. It reads the catalogue only after a change.
 pub(crate) async fn poll_lost_objects(context: Arc<Context>) {
-    let (mut known_losses, mut dropped, mut delay) = (StreamSequences::new(), Some(Vec::new()), POLL_INTERVAL);
+    let (mut known_losses, mut dropped) = (StreamSequences::new(), None);
     loop {
-        tokio::time::sleep(delay).await;
         let (losses, start) = (context.list_losses(), Instant::now());
         if context.has_dropped_extent.swap(false, Ordering::Relaxed) || losses != known_losses || dropped.is_none() {
             dropped = context.list_dropped_extents(&context.cluster.list_shards()).await.ok();
             known_losses = losses;
+            if let Some(extents) = &dropped {
+                context.store.update_destroyed_extents(|summaries| {
+                    // The listing can lack an extent that was dropped meanwhile.
+                    let is_outdated = context.has_dropped_extent.load(Ordering::Relaxed);
+                    let earlier = summaries.take().filter(|_| is_outdated).into_iter().flatten();
+                    *summaries = Some(earlier.chain(extents.iter().map(|extent| extent.summary.clone())).collect());
+                });
+            }
         }
         if context.import_returned_objects(dropped.as_deref().unwrap_or_default()).await == Ok(true) {
             dropped = None;
         }
-        delay = POLL_INTERVAL.max(start.elapsed() * POLL_DELAY_FACTOR);
+        tokio::time::sleep(POLL_INTERVAL.max(start.elapsed() * POLL_DELAY_FACTOR)).await;
     }
 }

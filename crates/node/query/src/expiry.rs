@@ -1,6 +1,6 @@
 //! Turns what retention left of a robot's records into the defects that make it `expired`.
 
-use cbb_causality::{ClockPolicy, Interval, TimeBasis, Window, estimate_end_times};
+use cbb_causality::{ClockPolicy, Interval, TimeBasis, Window, estimate_end_times, to_signed_time};
 use cbb_evidence::{DefectRecord, Reason, RobotRecord};
 use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags};
 use cbb_storage::StreamStatus;
@@ -17,6 +17,19 @@ pub(crate) struct WindowExpiry {
     accounted: SequenceSet,
     /// The end of a hole whose entries all precede the window. Release 0.1.0 also deleted the entry that ends a boot.
     earlier_hole_end: Option<u64>,
+    /// Whether the stream's start is deleted, and its first boot began after the window.
+    starts_later: bool,
+}
+
+/// Returns a lower time bound of the events of a chain, if `summaries` have its start and an anchor of its first boot.
+/// Boot 0 only creates the chain. A tombstone that starts in boot 0 lacks the clocks at the start of boot 1, so the
+/// bound is then the start of the monotonic clock.
+fn find_first_boot_time(summaries: &[&Summary], policy: &ClockPolicy) -> Option<i64> {
+    summaries.first().filter(|summary| summary.range.sequences.first == 0)?;
+    let anchor = summaries.iter().flat_map(|summary| &summary.anchors).next().filter(|anchor| anchor.boot <= 1)?;
+    let start = summaries.iter().find(|summary| summary.range.sequences.first == 1 && summary.first.boot == 1);
+    let monotonic_time = start.map_or(0, |summary| to_signed_time(summary.first.monotonic_time));
+    Some(policy.carry_round_trip(anchor, monotonic_time).earliest)
 }
 
 impl WindowExpiry {
@@ -63,14 +76,24 @@ impl WindowExpiry {
                 }
             }
         }
+        expiry.starts_later = is_linear
+            && is_tombstone(summaries[0])
+            && find_first_boot_time(summaries, policy).is_some_and(|time| time > window.add_max_delay().to);
         Some(expiry)
     }
 
+    /// Returns whether a tombstone can have entries of the window.
+    pub(crate) fn overlaps_window(&self) -> bool {
+        !self.spans.is_empty() && !self.starts_later
+    }
+
     /// States this of `stream` in `record`, which has the defects of its findings. The chain's sealed entries precede `sealed_end`.
+    /// `is_window_expired` is whether any stream of the robot [`Self::overlaps_window`].
     pub(crate) fn add_to_record(
         &self,
         StreamKey { chain, class, .. }: StreamKey,
         sealed_end: u64,
+        is_window_expired: bool,
         record: &mut RobotRecord,
     ) {
         let Some(index) = record.chains.iter().position(|it| it.id == chain) else { return };
@@ -87,6 +110,12 @@ impl WindowExpiry {
             }
         }
         let mut causes = Vec::from_iter(self.earlier_hole_end.map(|last| (Reason::NotSealed, 0, last)));
+        // The window is in the open end of an earlier chain, as after a wiped spool.
+        causes.extend((self.starts_later && index > 0 && !is_window_expired).then_some((
+            Reason::NotSealed,
+            0,
+            u64::MAX,
+        )));
         let losses = record.defects.iter().filter(|it| (it.chain, it.reason) == (chain, Reason::RecorderLoss));
         let losses = SequenceSet::from_iter(losses.map(|it| SequenceRange::new(it.first_sequence, it.last_sequence)));
         let unaffected = SequenceSet::from_iter([SequenceRange::ALL]).subtract(&losses.subtract(&self.accounted));

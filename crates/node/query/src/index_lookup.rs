@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::expiry::WindowExpiry;
 use crate::later_chains::{find_later_start, is_later_chain_needed};
-use crate::lost_ranges::find_missing_predecessors;
+use crate::lost_ranges::{find_destroyed_spans, find_missing_predecessors};
 use crate::messages::{ChainNeed, IndexLookup, Need, RobotNeed, Scope, StreamLookup, StreamSearch};
 use crate::pose_search::PoseSearch;
 use crate::presence_proof::{FetchedSeal, LookupInterrupt, PresenceProof};
@@ -169,6 +169,14 @@ impl Service {
                     }
                     search.missing_predecessors =
                         find_missing_predecessors(&self.store, &subject.status, &subject.robot.lost_ranges).await?;
+                    if let RobotNeed { need: Need::Window { .. }, lost_ranges, enrolled_at, .. } = &subject.robot {
+                        let policy = scope.get_clock_policy(*enrolled_at);
+                        let spans =
+                            find_destroyed_spans(&self.store, &subject.status, lost_ranges, scope.window, &policy)
+                                .await?;
+                        search.is_fork_unreadable |= spans.is_none();
+                        search.destroyed_extents = spans.unwrap_or_default();
+                    }
                     exclude_unreadable(search, &unreadable);
                     search.lacks_loss_declaration |= matches!(subject.robot.need, Need::Window { .. })
                         && unreadable

@@ -16,6 +16,7 @@ use futures::{StreamExt, TryStreamExt};
 use crate::QueryError;
 use crate::context_budget::get_context_budget;
 use crate::expiry::list_expiry_defects;
+use crate::lost_ranges::has_ambiguous_loss;
 use crate::messages::{ChainNeed, Need, Scope};
 use crate::plan::{Omissions, RobotPlan};
 use crate::session::Session;
@@ -312,7 +313,7 @@ impl<'a> Loader<'a> {
                 Some(robot) => robot.add_preceding_ranges(fetched.preceding_ranges),
                 None => evidence.record.preceding_ranges = fetched.preceding_ranges,
             }
-            evidence.is_available = fetched.is_confirmed;
+            evidence.is_available = fetched.is_confirmed && !has_ambiguous_loss(&evidence.record.defects);
             let flags = [fetched.is_available, fetched.has_expired_payloads];
             fetched_segments.push(fetched.segments);
             if let Some(proof) = plan.presence {

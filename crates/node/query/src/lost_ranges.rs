@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use cbb_causality::{ClockPolicy, Window, estimate_end_times, to_signed_time};
 use cbb_control_state::ControlState;
 use cbb_evidence::{DefectRecord, Reason, RobotRecord};
 use cbb_expiry::{ChainExpiry, TypeSelection};
-use cbb_format::{ChainId, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey, Timestamp};
+use cbb_format::{
+    ChainId, EntryDelay, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, Timestamp,
+};
 use cbb_storage::{SearchInterrupt, Store, StreamIndex, StreamStatus};
 use serde::{Deserialize, Serialize};
 
@@ -20,15 +23,20 @@ pub(crate) struct LostRange {
     sequences: SequenceRange,
     /// The greatest age of a loss that they are known to declare, or 0.
     max_declared_age_ns: u64,
+    /// Whether the chain has a `fork` finding.
+    is_forked: bool,
 }
 
 pub(crate) fn iter_lost_ranges(state: &ControlState, robot: RobotId) -> impl Iterator<Item = LostRange> {
-    let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
-    findings.filter(|finding| finding.kind == FindingKind::RecorderLoss).filter_map(|finding| {
+    let iter_findings = move |kind| {
+        state.findings.iter_robot(robot).map(|record| &record.finding).filter(move |finding| finding.kind == kind)
+    };
+    iter_findings(FindingKind::RecorderLoss).filter_map(move |finding| {
         Some(LostRange {
             chain: finding.chain?,
             sequences: finding.sequences?,
             max_declared_age_ns: finding.discriminator,
+            is_forked: iter_findings(FindingKind::Fork).any(|fork| fork.chain == finding.chain),
         })
     })
 }
@@ -56,6 +64,41 @@ pub(crate) async fn find_missing_predecessors(
         }
     }
     Ok(missing)
+}
+
+/// Returns [`StreamSearch::destroyed_extents`](crate::messages::StreamSearch::destroyed_extents), or `None` if `store`
+/// does not know them yet. Without a fork, the hole of a destroyed extent gives its span, and the result is empty.
+pub(crate) async fn find_destroyed_spans(
+    store: &Store,
+    status: &StreamStatus,
+    lost_ranges: &[LostRange],
+    window: Window,
+    policy: &ClockPolicy,
+) -> Result<Option<Vec<(u64, Window)>>, ServiceError> {
+    if !lost_ranges.iter().any(|lost| lost.chain == status.key.chain && (lost.is_forked || status.is_forked)) {
+        return Ok(Some(Vec::new()));
+    }
+    let summaries = skip_unreadable(store.list_destroyed_extents(&status.key).await.map_err(ServiceError::from))?;
+    let find_span = |summary: &Summary| {
+        let [start, end] = estimate_end_times([summary].into_iter(), policy)[0];
+        // The summary of several blocks has no anchors, but its last seal dates the entries of the same boot.
+        let [first, last] = [summary.first, summary.last].map(|clocks| to_signed_time(clocks.monotonic_time));
+        let estimate = summary.time_estimate.filter(|_| summary.first.boot == summary.last.boot);
+        let sealed_start = estimate.map_or(i64::MIN, |time| policy.carry(time.into(), last, first).earliest);
+        let from =
+            start.interval.earliest.max(sealed_start).saturating_sub(EntryDelay::MAX.to_nanoseconds()).max(window.from);
+        let to = end.interval.latest.min(window.to);
+        (from <= to).then_some((summary.range.sequences.first, Window { from, to }))
+    };
+    Ok(summaries.flatten().map(|summaries| summaries.iter().filter_map(find_span).collect()))
+}
+
+/// Returns whether `defects` have a forked chain with both lost and unreadable entries. A `recorder_loss` defect names no
+/// branch, so it would become the reason of another branch's unreadable entries.
+pub(crate) fn has_ambiguous_loss(defects: &[DefectRecord]) -> bool {
+    let has_defect = |chain, reason| defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, reason));
+    let mut unreadable = defects.iter().filter(|defect| defect.reason == Reason::ReplicasUnavailable);
+    unreadable.any(|defect| has_defect(defect.chain, Reason::Fork) && has_defect(defect.chain, Reason::RecorderLoss))
 }
 
 /// What has become of the entries of one robot that the cluster once lacked.
@@ -192,8 +235,12 @@ mod tests {
         let chain = TestChain::generate(1, 40);
         let mut other_branch = chain.fork_at(5);
         other_branch.extend_to(30);
-        let lost_ranges =
-            [LostRange { chain: chain.stream.chain, sequences: SequenceRange::new(10, 29), max_declared_age_ns: 0 }];
+        let lost_ranges = [LostRange {
+            chain: chain.stream.chain,
+            sequences: SequenceRange::new(10, 29),
+            max_declared_age_ns: 0,
+            is_forked: false,
+        }];
         for (has_returned, expected) in [(false, &[(29, 29)][..]), (true, &[])] {
             let mut records = [other_branch.build_records(10), vec![chain.build_record(30, 39)]].concat();
             records.extend(has_returned.then(|| chain.build_record(5, 29)));
@@ -221,7 +268,7 @@ mod tests {
         ] {
             let (sequences, max_declared_age_ns) =
                 (SequenceRange::new(first, first + 99), max_age_s * NANOSECONDS_PER_SECOND as u64);
-            let range = LostRange { chain: chain.stream.chain, sequences, max_declared_age_ns };
+            let range = LostRange { chain: chain.stream.chain, sequences, max_declared_age_ns, is_forked: false };
             let (status, to) = (store.list_streams(chain.stream.robot).remove(0), chain.get_time(window_end));
             let check = move |index: &StreamIndex<'_>| range.can_declare_loss(index, &status, window_end + 1, to);
             let actual = store.search_stream(&chain.stream, check).await.unwrap();

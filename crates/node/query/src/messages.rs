@@ -189,6 +189,8 @@ pub(crate) struct StreamSearch {
     pub(crate) lacks_loss_declaration: bool,
     /// The result of [`crate::lost_ranges::find_missing_predecessors`].
     pub(crate) missing_predecessors: SequenceSet,
+    /// The first sequence of each destroyed extent that can be in the window, and the part of the window that it can be in.
+    pub(crate) destroyed_extents: Vec<(u64, Window)>,
     /// Whether the stream has a fork whose records could not be read.
     pub(crate) is_fork_unreadable: bool,
     /// The entries of `needed` that each stand for a tombstone, which another replica need not have yet.

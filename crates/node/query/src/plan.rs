@@ -61,6 +61,8 @@ pub(crate) struct Omissions {
     unreadable: Vec<(DefectRecord, bool)>,
     /// The arguments of [`WindowExpiry::add_to_record`].
     expiries: Vec<(StreamKey, u64, WindowExpiry)>,
+    /// As [`cbb_evidence::RobotRecord::lost_spans`].
+    lost_spans: std::collections::BTreeSet<(ChainId, u64, i64, i64)>,
     pub(crate) recovery: Recovery,
 }
 
@@ -70,6 +72,7 @@ impl Omissions {
             && self.last_retained.is_empty()
             && self.discontinuities.is_empty()
             && self.expiries.is_empty()
+            && self.lost_spans.is_empty()
             && self.recovery.is_empty()
             && !self.has_unreadable()
     }
@@ -86,6 +89,8 @@ impl Omissions {
                 self.unreadable.push(unreadable);
             }
         }
+        let extents = views.iter_searches().flat_map(|search| &search.destroyed_extents);
+        self.lost_spans.extend(extents.map(|(sequence, span)| (chain, *sequence, span.from, span.to)));
         // The holes of another class are sealed entries.
         let discontinuity = views.find_last_discontinuity().map(|last| (views.find_last_hole().unwrap_or(0), last));
         self.discontinuities.extend(discontinuity.filter(|_| class == StreamClass::Sealed).map(|it| (chain, it)));
@@ -106,10 +111,12 @@ impl Omissions {
     pub(crate) fn add_to_evidence(&self, evidence: &mut RobotEvidence) {
         evidence.record.defects.extend(&self.undated);
         evidence.record.defects.extend(self.unreadable.iter().map(|(defect, _)| defect));
-        self.expiries
-            .iter()
-            .for_each(|(stream, end, expiry)| expiry.add_to_record(*stream, *end, &mut evidence.record));
+        let is_window_expired = self.expiries.iter().any(|(.., expiry)| expiry.overlaps_window());
+        for (stream, end, expiry) in &self.expiries {
+            expiry.add_to_record(*stream, *end, is_window_expired, &mut evidence.record);
+        }
         self.recovery.add_to_record(&mut evidence.record);
+        evidence.record.lost_spans.extend(&self.lost_spans);
         let mut add_finding = |kind, chain, first, last, detail| {
             evidence.findings.push(FindingRecord {
                 id: None,
@@ -252,6 +259,7 @@ impl RobotPlan {
         self.omissions.recoveries.extend(later.omissions.recoveries);
         self.omissions.unreadable.extend(later.omissions.unreadable);
         self.omissions.expiries.extend(later.omissions.expiries);
+        self.omissions.lost_spans.extend(later.omissions.lost_spans);
         self.omissions.recovery = later.omissions.recovery;
         self.is_available &= later.is_available;
         self.has_loss_declaration |= later.has_loss_declaration;

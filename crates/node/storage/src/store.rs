@@ -182,6 +182,29 @@ impl Store {
         Ok(self.find_entry(stream, sequence, hash).await?.is_some())
     }
 
+    /// Applies `update` to the summaries of the extents that the index has dropped because their objects are destroyed.
+    /// The summaries are not durable. `None` means that they are unknown.
+    pub fn update_destroyed_extents(&self, update: impl FnOnce(&mut Option<Vec<Summary>>)) {
+        self.reader.tables.destroyed_extents.send_modify(update);
+    }
+
+    /// Returns those of the destroyed extents of `stream` that no copy has replaced since, or `None` if they are unknown.
+    /// Another branch of a fork can have their sequences, so a copy must have their last hash.
+    pub async fn list_destroyed_extents(&self, stream: &StreamKey) -> Result<Option<Vec<Summary>>, StoreError> {
+        let select =
+            |all: &Vec<Summary>| Vec::from_iter(all.iter().filter(|summary| summary.stream == *stream).cloned());
+        let Some(summaries) = self.reader.tables.destroyed_extents.borrow().as_ref().map(select) else {
+            return Ok(None);
+        };
+        let mut destroyed = Vec::new();
+        for summary in summaries {
+            let ChainRange { sequences, last_hash, .. } = summary.range;
+            let copy = self.find_entry(stream, sequences.last, &last_hash).await?;
+            destroyed.extend(copy.is_none_or(|(held, _)| held.sequences.first > sequences.first).then_some(summary));
+        }
+        Ok(Some(destroyed))
+    }
+
     /// Returns the hash-linked range in which [`Store::contains`] finds the entry, and whether the entry has
     /// expired. A match by hash is preferred to an expired entry.
     pub async fn find_entry(

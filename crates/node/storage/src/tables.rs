@@ -49,6 +49,8 @@ pub(crate) struct Tables {
     pub catalog_lock: Mutex<()>,
     /// Held while blocks are copied or removed, so that a copy cannot undo a removal.
     pub rewrite_lock: Mutex<()>,
+    /// As for [`Store::update_destroyed_extents`](crate::Store::update_destroyed_extents).
+    pub destroyed_extents: watch::Sender<Option<Vec<cbb_format::Summary>>>,
 }
 
 impl Tables {
@@ -60,6 +62,7 @@ impl Tables {
             files: watch::Sender::default(),
             catalog_lock: Mutex::default(),
             rewrite_lock: Mutex::default(),
+            destroyed_extents: watch::Sender::new(Some(Vec::new())),
         }
     }
 

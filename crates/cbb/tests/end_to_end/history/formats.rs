@@ -267,3 +267,59 @@ async fn tombstone_of_0_1_0_makes_no_later_window_expired() {
         record_with(&cluster, "cart", "", &[]).await;
     }
 }
+
+/// Replaces the chain that a stopped node received after `min_time` by one tombstone, as release 0.1.0 did.
+/// With `has_rebooted`, the tombstone's monotonic clock starts at its first anchor.
+async fn delete_later_chain(data_directory: &Path, min_time: Timestamp, has_rebooted: bool) {
+    let config = cbb_storage::StoreConfig::new(data_directory.join("store"));
+    let store = cbb_storage::Store::open(cbb_platform::Platform::system(), config).await.unwrap();
+    let mut records = Vec::new();
+    for stream in store.list_all_streams() {
+        let page = store.read_records(&stream.key, cbb_format::SequenceRange::ALL, usize::MAX).await.unwrap();
+        records.extend(page.records);
+    }
+    let mut summaries = records.iter().map(|record| record.get_summary());
+    let robot =
+        summaries.find(|summary| summary.flags.intersects(cbb_format::SummaryFlags::SHUTDOWN)).unwrap().stream.robot;
+    records.retain(|record| record.get_summary().stream.robot == robot);
+    let is_later =
+        |record: &mut cbb_format::StoredRecord| record.get_summary().received_at > min_time.as_nanosecond() as i64;
+    let deleted = Vec::from_iter(records.extract_if(.., is_later));
+    let mut merged = deleted[0].get_summary().clone();
+    deleted[1..].iter().for_each(|record| merged.merge(record.get_summary()));
+    let uptime_ns = if has_rebooted { merged.anchors[0].request_monotonic_time } else { 0 };
+    merged.last.monotonic_time -= uptime_ns;
+    for anchor in &mut merged.anchors {
+        anchor.request_monotonic_time -= uptime_ns;
+        anchor.reply_monotonic_time -= uptime_ns;
+    }
+    records.push(cbb_format::StoredRecord::new_tombstone(merged));
+    store.remove_robot(robot).await.unwrap();
+    store.insert(records, cbb_storage::Priority::Bulk).await.unwrap();
+    store.close().await;
+}
+
+#[tokio::test]
+async fn tombstone_of_0_1_0_does_not_expire_a_window_before_its_reboot() {
+    // Without a reboot, the deleted chain can have started offline before the window.
+    for (has_rebooted, expected) in [(true, &["cart not_sealed"][..]), (false, &["cart not_sealed", "cart expired"])] {
+        let cluster = start_with_robots("", &["cart"]).await;
+        Incident::record(&cluster, &[json!({"type": "start"})]).await;
+        let time = Timestamp::now() + jiff::SignedDuration::from_secs(1);
+        let selection = format!("--site plant --from {time} --to {time}");
+        let has_passed = async || (time.duration_until(Timestamp::now()).as_secs() >= 2).then_some(());
+        wait_until("the window has passed", has_passed).await;
+        std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+        record_with(&cluster, "cart", "", &[json!({"type": "lidar"})]).await;
+        crate::investigation::wait_for_event_age(&cluster, "--type lidar", 2).await;
+        cluster.nodes.stop().await.unwrap();
+        for index in 0..3 {
+            delete_later_chain(cluster.nodes.get_node_data_directory(index), time, has_rebooted).await;
+        }
+        restart_nodes(&cluster, |_| ()).await;
+        record_with(&cluster, "cart", "", &[json!({"type": "park"})]).await;
+        let mut reasons = list_reasons(&run_query(&cluster, &selection).await);
+        reasons.sort_by(|left, right| right.cmp(left));
+        assert_eq!(reasons, expected);
+    }
+}

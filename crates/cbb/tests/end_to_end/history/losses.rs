@@ -320,3 +320,62 @@ async fn window_before_a_wiped_spool_does_not_expire_with_the_next_chain() {
         assert_eq!(list_reasons(&export_and_verify(&cluster, &lost).await), ["cart not_sealed"]);
     }
 }
+
+/// Destroys the object of a branch with `lost_event_count` events, beside an intact branch with 50, and later hides that branch's object.
+/// With `is_prefix_archived`, the intact branch's extent starts at the fork.
+async fn assert_destroyed_branch_is_lost(lost_event_count: usize, is_prefix_archived: bool) {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[json!({"type": "start"})]).await;
+    copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
+    if is_prefix_archived {
+        archive_everything(&cluster).await;
+    }
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "", &create_events("tick")[..50]).await;
+    let intact_end = Timestamp::now();
+    let intact_selection = format!("--site plant --from {start} --to {intact_end}");
+    archive_everything(&cluster).await;
+    let (_, intact_path) = find_files(&cluster, "/objects/").remove(0);
+    let has_passed = async || (intact_end.duration_until(Timestamp::now()).as_secs() >= 2).then_some(());
+    wait_until("no delayed event of the other branch can be in that window", has_passed).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "image", "", &create_events("lidar")[..lost_event_count]).await;
+    let selection = format!("--site plant --from {start} --to {}", Timestamp::now());
+    wait_for_reasons(&cluster, &selection, &["cart fork"]).await;
+    let path = archive_and_hide_object(&cluster).await;
+    assert_eq!(list_reasons(&run_query(&cluster, &selection).await), ["cart fork", "cart replicas_unavailable"]);
+    assert_eq!(cluster.run("scrub").await.status, 1);
+    // The open end of the intact branch can be a second span with that reason.
+    let has_loss = async || {
+        let reasons = std::collections::BTreeSet::from_iter(list_reasons(&run_query(&cluster, &selection).await));
+        reasons.iter().eq(["cart fork", "cart recorder_loss"]).then_some(())
+    };
+    wait_until("the branch is reported as lost", has_loss).await;
+    assert!(list_reasons(&export_and_verify(&cluster, &selection).await).contains(&"cart recorder_loss".to_owned()));
+
+    let hidden_path = cluster.get_path("unreadable-object");
+    restart_nodes(&cluster, |_| drop(std::fs::rename(&intact_path, &hidden_path))).await;
+    let reasons = list_reasons(&run_query(&cluster, &intact_selection).await);
+    assert_eq!(reasons, ["cart fork", "cart replicas_unavailable"], "the intact branch is only unreadable");
+    std::fs::rename(hidden_path, intact_path).unwrap();
+    wait_until("the restarted replicas report the lost branch", has_loss).await;
+
+    std::fs::rename(cluster.get_path(HIDDEN_OBJECT), path).unwrap();
+    wait_for_reasons(&cluster, &selection, &["cart fork"]).await;
+}
+
+#[tokio::test]
+async fn destroyed_shorter_branch_is_recorder_loss() {
+    assert_destroyed_branch_is_lost(20, false).await;
+}
+
+#[tokio::test]
+async fn destroyed_longer_branch_is_recorder_loss() {
+    assert_destroyed_branch_is_lost(100, false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the intact branch is only unreadable")]
+async fn known_issue_missing_object_inside_the_loss_of_another_branch_is_recorder_loss() {
+    assert_destroyed_branch_is_lost(100, true).await;
+}

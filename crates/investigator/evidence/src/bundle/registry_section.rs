@@ -125,11 +125,7 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
         }
         _ => return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version")),
     };
-    if header.version < BundleVersion::V4
-        && !(record.unlinked_sequences.is_empty()
-            && record.returned_ranges.is_empty()
-            && record.preceding_ranges.is_empty())
-    {
+    if header.version < BundleVersion::V4 && record.has_version_4_field() {
         return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version"));
     }
     let chain = record.chains.first().map(|chain| chain.id).unwrap_or_default();

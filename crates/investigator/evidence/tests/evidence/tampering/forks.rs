@@ -80,8 +80,43 @@ fn export_forks_inside_segments(skipped_leaf_index: Option<usize>) -> Vec<u8> {
     export_answer(&evaluate_all(&robots, select(9500, 11_000)), Redaction::default(), &proofs)
 }
 
+/// Each robot has lost one branch of a fork. One forks after the window.
+fn export_lost_branches() -> Vec<u8> {
+    let robots = [("earlier-fork", 9000), ("later-fork", 11_500)].map(|(name, time)| {
+        let mut robot = Robot::start(name);
+        robot.anchor(at(time));
+        let first_sequence = robot.record(at(11_600), Input::new("old")).sequence;
+        robot.anchor(at(12_000));
+        let (chain, last_sequence) = (robot.get_chain(), first_sequence);
+        let defects = [Reason::Fork, Reason::RecorderLoss].map(|reason| DefectRecord {
+            chain,
+            reason,
+            first_sequence,
+            last_sequence,
+        });
+        robot.record.defects.extend(defects);
+        robot.record.lost_spans.push((chain, first_sequence, at(9500), at(10_500)));
+        robot
+    });
+    export_answer(&evaluate_all(&robots, select(9500, 11_000)), Redaction::default(), &Default::default())
+}
+
+#[test]
+fn lost_branch_is_recorder_loss_from_its_fork() {
+    let answer = verify(&export_lost_branches(), 0).unwrap().answer;
+    let spans = answer.get_summary().incomplete.iter().map(|span| (&*span.robot, span.reason, span.to));
+    let expected = [("earlier-fork", Reason::Fork, at(11_000)), ("earlier-fork", Reason::RecorderLoss, at(10_500))];
+    assert_eq!(Vec::from_iter(spans), expected);
+}
+
 impl Suite {
     pub(super) fn add_fork_cases(&mut self) {
+        self.accept(
+            "lost-branches",
+            "Destroyed branches whose sequences another branch has",
+            0,
+            export_lost_branches(),
+        );
         let file = export_hidden_forks();
         let forged = forge(&file, |contents| contents.evidence.header.version = cbb_evidence::BundleVersion::V3);
         self.accept("hidden-forks", "Branches on both sides of a hole, whose boots and HLCs ascend", 0, file);
