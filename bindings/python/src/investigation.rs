@@ -81,7 +81,7 @@ pub struct Connection {
     runtime: Runtime,
 }
 
-fn convert_error(error: ApiError) -> PyErr {
+pub(crate) fn convert_error(error: ApiError) -> PyErr {
     match error.get_code() {
         Some(ErrorCode::InvalidInput | ErrorCode::NotFound | ErrorCode::TooLarge) => create_input_error(error),
         _ => create_error(error),

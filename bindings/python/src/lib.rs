@@ -2,6 +2,7 @@
 
 mod investigation;
 mod recorder;
+mod stream;
 
 use pyo3::exceptions::PyException;
 use pyo3::{PyErr, create_exception, pymodule};
@@ -25,6 +26,8 @@ mod _native {
     use super::investigation::{Connection, Evaluation, verify_bundle};
     #[pymodule_export]
     use super::recorder::{Receipt, Recorder};
+    #[pymodule_export]
+    use super::stream::{StreamBatch, StreamConnection};
     #[pymodule_export]
     use super::{CbbError, InvalidInputError, SpoolFullError, VerificationError};
 }

@@ -16,11 +16,13 @@ from cbb.investigation import (
     Selection,
     verify_bundle,
 )
+from cbb.stream import EventStream, StreamGap
 
 __all__ = [
     "AnswerWarning",
     "CbbError",
     "Client",
+    "EventStream",
     "IncompleteSpan",
     "InvalidInputError",
     "QueryResult",
@@ -28,6 +30,7 @@ __all__ = [
     "Recorder",
     "Selection",
     "SpoolFullError",
+    "StreamGap",
     "VerificationError",
     "verify_bundle",
 ]

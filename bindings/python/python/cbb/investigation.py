@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
 
 from cbb import _native
+from cbb.stream import EventStream
 
 if TYPE_CHECKING:
     import pandas
@@ -96,11 +97,42 @@ class Client:
         config_path = config_path or os.environ.get("CBB_CONFIG")
         if not config_path:
             raise _native.InvalidInputError("pass config_path or set CBB_CONFIG to client.toml")
+        self._config_path = Path(config_path).absolute()
         self._connection = _native.Connection(config_path)
 
     def run_query(self, selection: Selection) -> QueryResult:
         """Return the events of `selection`, with every hash and robot signature checked."""
         return QueryResult(self._connection.run_query(selection.to_json()))
+
+    def stream_events(
+        self,
+        *,
+        site: str | None = None,
+        robots: Sequence[str] = (),
+        types: Sequence[str] = (),
+        fields: Sequence[str] = (),
+        urgent: bool = False,
+        start: datetime | str | None = None,
+        cursor: str | None = None,
+        idle_timeout: float | None = None,
+    ) -> EventStream:
+        """Return an iterator over the matching events as they are saved, like `cbb tail`.
+
+        It starts after `cursor`, otherwise with the events that were saved at `start`, and
+        otherwise now. It ends once it has caught up and no event has matched for `idle_timeout`
+        seconds. Without `idle_timeout` it never ends, and waits for a cluster that is unavailable.
+        """
+        request = {
+            "site": site,
+            "robot": robots,
+            "type": types,
+            "field": fields,
+            "urgent": urgent,
+            "from": start.isoformat() if isinstance(start, datetime) else start,
+            "cursor": cursor,
+        }
+        request_json = json.dumps(request)
+        return EventStream(_native.StreamConnection(self._config_path, request_json, idle_timeout))
 
     def export_bundle(self, selection: Selection, output_path: str | os.PathLike[str]) -> None:
         """Write the evidence bundle of `selection` to `output_path`.
