@@ -242,6 +242,38 @@ async fn old_cursor_continues_after_a_split_and_a_move_to_new_nodes() {
 }
 
 #[tokio::test]
+async fn unreachable_warehouse_delays_only_its_own_events() {
+    let cluster = TestCluster::start_with(6, "").await;
+    cluster.run("site create yard").await.assert_success();
+    for id in 1..=6 {
+        let site = if id <= 3 { "yard" } else { "plant" };
+        cluster.run(&format!("node update node-{id} --label location={site}")).await.assert_success();
+    }
+    for (site, robot) in [("plant", "cart"), ("yard", "lift")] {
+        cluster.run(&format!("site update {site} --placement-label location={site}")).await.assert_success();
+        cluster.run(&format!("robot enroll {robot} --site {site} --robot-dir {robot}")).await.assert_success();
+    }
+    wait_until("the nodes of the yard have a majority of the votes", async || {
+        let nodes = crate::operations::list_nodes(&cluster).await;
+        nodes[..3].iter().all(|node| node["role"] != "follower").then_some(())
+    })
+    .await;
+    RunningTail::start(&cluster, "cursor", "").await.kill().await;
+    let mut live_tail = RunningTail::start(&cluster, "live.cursor", "").await;
+    live_tail.read_until(&[record_event(&cluster, "cart", json!({"type": "in_plant"})).await]).await;
+
+    (3..6).for_each(|index| cluster.nodes.pause_node(index).unwrap());
+    live_tail.read_until(&[record_event(&cluster, "lift", json!({"type": "in_yard"})).await]).await;
+    let output = run_tail(&cluster, "--cursor-file cursor").await.assert_error(3, "are delayed");
+    assert!(output.stdout.contains("in_yard") && !output.stdout.contains("in_plant"), "{output:?}");
+    assert!(!output.stderr.contains("gap:"), "{output:?}");
+
+    (3..6).for_each(|index| cluster.nodes.resume_node(index).unwrap());
+    let mut tail = RunningTail::start(&cluster, "cursor", "").await;
+    assert!(tail.read_line().await.unwrap().contains("in_plant"));
+}
+
+#[tokio::test]
 async fn killed_reader_resumes_without_a_loss_and_a_blocked_one_delays_nobody() {
     let cluster = start_with_robots("", &["cart"]).await;
     let mut tail = RunningTail::start(&cluster, "cursor", "").await;

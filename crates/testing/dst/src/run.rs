@@ -201,4 +201,6 @@ impl Simulation {
 }
 
 #[cfg(test)]
+mod stream_tests;
+#[cfg(test)]
 mod tests;
