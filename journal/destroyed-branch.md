@@ -12,7 +12,8 @@ The list is in memory, so a restarted replica counts as unavailable for such a c
 entries is `replicas_unavailable` for the window, beside its `lost_spans`. Rejected on paper: another order of reasons for forked chains, which both verifiers would need for version 4 alone.
 
 **A missing object of the intact branch.** Each replica dropped every extent with a missing object that a reported loss overlapped, so the intact branch was given up without a scrub. An indexed extent is now
-dropped only if the losses have all its sequences. That leaves an extent inside the other branch's loss, which is a known issue: the finding would have to name the extent by hash, also in its id.
+dropped only if the losses have all its sequences. That leaves an extent inside the other branch's loss, which is `recorder_loss` until its object returns. A replica has then seen that no version of the object exists, which is all that a scrub sees, so this is a limit of the fault model.
+A finding that names the extent by hash would only postpone the same verdict to the next scrub.
 
 **Wrong guess.** The first attempt gave no span, and we suspected the replicas' list. A trace showed the span in the plan: the loader adds a second set of omissions to the same
 record, and an assignment replaced the spans with that set's empty list.

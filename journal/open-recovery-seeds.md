@@ -153,3 +153,9 @@ The test is `retention_keeps_the_headers_of_a_first_leaf_that_only_the_witness_h
 - We expected the HLC to expose the join in 2335. A boot without an anchor has a lower HLC than every dated entry.
 - We took 7111 for an error of the check, which cannot tell a withheld payload from an expired one. The two receipts on both sides of the cutoff speak against that.
 - A missing payload in a bundle shows no expiry unless the event is selected, because an export redacts the other entries.
+
+## A fork that only the clocks show
+
+Regenerating the vector `expired-history` made its forked robot `covered`. The evaluator placed the fork at the sequence before the old branch's first loaded entry, 21, and took the restored
+entries 2 to 4 for common ancestors, although their clocks are later. The published vector was incomplete only because it lacked an anchor. From version 4, the fork is no later than the trunk's
+first entry with later clocks. `expired_hole_hides_neither_a_branch_nor_the_cause_of_a_missing_target` expects the `fork` span.

@@ -30,7 +30,7 @@ from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from fractions import Fraction
 from functools import reduce
-from itertools import accumulate, combinations, groupby, pairwise
+from itertools import accumulate, combinations, groupby, islice, pairwise
 from pathlib import Path
 from typing import Annotated, Any, Literal, NamedTuple, TypeVar
 
@@ -895,6 +895,7 @@ class Robot:
     segments: list[Segment] = field(default_factory=list)
     excerpts: list[Entry] = field(default_factory=list)
     # The remaining fields are conclusions.
+    version: int = 0
     entries: dict[EntryId, Entry] = field(default_factory=dict)
     branches: list[Branch] = field(default_factory=list)
     ordered_chains: list[ChainRecord] = field(default_factory=list)
@@ -1100,6 +1101,7 @@ class Branch:
 
 def link_entries(robot: Robot, version: int) -> None:
     """Merge the robot's duplicate entries, give each its class and predecessor, and branch them."""
+    robot.version = version
     parts: list[tuple[int, list[Entry]]] = []
     for segment in robot.segments:
         entries = [robot.entries.setdefault(entry.get_id(), entry) for entry in segment.entries]
@@ -1707,8 +1709,14 @@ def list_revocation_defects(robot: Robot, chain: bytes) -> list[Defect]:
 
 def find_fork_sequence(robot: Robot, chain: bytes) -> int | None:
     defects = [d for d in robot.record.defects if d.chain == chain and d.reason == "fork"]
-    starts = [branch.entries[0] for branch in get_sealed_branches(robot, chain)[1:]]
+    branches = get_sealed_branches(robot, chain)
+    starts = [branch.entries[0] for branch in branches[1:]]
     shown = [entry.sequence if entry.predecessor else entry.sequence - 1 for entry in starts]
+    for start in [entry for entry in starts if not entry.predecessor and robot.version > 3]:
+        later_entries = (
+            e for e in branches[0].entries if e.boot > start.boot or e.hlc >= start.hlc
+        )
+        shown += [entry.sequence for entry in islice(later_entries, 1)]
     return min([defect.first_sequence for defect in defects] + shown, default=None)
 
 

@@ -454,8 +454,19 @@ impl DecodedRobot {
 
     /// Returns the first sequence at which two loaded sealed entries of `chain` conflict.
     pub(crate) fn find_fork(&self, chain: ChainId) -> Option<u64> {
-        let first_entries = self.list_sealed_branches(chain).skip(1).map(|branch| branch.entries[0]);
-        // An entry that is not linked conflicts through the hash before it.
-        first_entries.map(|entry| entry.sequence.saturating_sub(u64::from(!entry.is_linked))).min()
+        let mut branches = self.list_sealed_branches(chain);
+        let trunk = branches.next()?;
+        let find_divergence = |first: &cbb_causality::ChainEntry| {
+            if first.is_linked {
+                return first.sequence;
+            }
+            // An entry that is not linked conflicts through the hash before it. Nor can it descend from an entry with
+            // later clocks. For example, the new entries of a restored image are no ancestors of the old branch's end.
+            let earlier_count =
+                trunk.entries.partition_point(|entry| entry.boot <= first.boot && entry.hlc < first.hlc);
+            let later_entry = trunk.entries.get(earlier_count).filter(|_| self.version >= BundleVersion::V4);
+            later_entry.map_or(u64::MAX, |entry| entry.sequence).min(first.sequence.saturating_sub(1))
+        };
+        branches.map(|branch| find_divergence(&branch.entries[0])).min()
     }
 }

@@ -355,9 +355,18 @@ async fn assert_destroyed_branch_is_lost(lost_event_count: usize, is_prefix_arch
 
     let hidden_path = cluster.get_path("unreadable-object");
     restart_nodes(&cluster, |_| drop(std::fs::rename(&intact_path, &hidden_path))).await;
-    let reasons = list_reasons(&run_query(&cluster, &intact_selection).await);
-    assert_eq!(reasons, ["cart fork", "cart replicas_unavailable"], "the intact branch is only unreadable");
+    let answer = run_query(&cluster, &intact_selection).await;
+    assert_eq!(answer["events"], json!([]));
+    let reasons = list_reasons(&answer);
+    // The reported loss then has all sequences of the missing extent, and no replica can tell whether its object will return.
+    let is_lost = is_prefix_archived && reasons.contains(&"cart recorder_loss".to_owned());
+    assert!(is_lost || reasons == ["cart fork", "cart replicas_unavailable"], "{reasons:?}");
     std::fs::rename(hidden_path, intact_path).unwrap();
+    let has_returned = async || {
+        let answer = run_query(&cluster, &format!("{intact_selection} --type tick")).await;
+        (answer["events"].as_array()?.len() == 50).then_some(())
+    };
+    wait_until("the intact branch is served again", has_returned).await;
     wait_until("the restarted replicas report the lost branch", has_loss).await;
 
     std::fs::rename(cluster.get_path(HIDDEN_OBJECT), path).unwrap();
@@ -375,7 +384,6 @@ async fn destroyed_longer_branch_is_recorder_loss() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the intact branch is only unreadable")]
-async fn known_issue_missing_object_inside_the_loss_of_another_branch_is_recorder_loss() {
+async fn missing_object_inside_the_loss_of_another_branch_is_lost_until_it_returns() {
     assert_destroyed_branch_is_lost(100, true).await;
 }

@@ -136,6 +136,9 @@ fn expired_hole_hides_neither_a_branch_nor_the_cause_of_a_missing_target() {
     let statuses = answer.events().flat_map(|event| event.citations()).map(|citation| citation.status);
     assert_eq!(Vec::from_iter(statuses), [CitationStatus::Expired, CitationStatus::Resolved]);
     assert!(!answer.get_robots().iter().any(|robot| robot.has_clock_anomaly()), "the branches were joined");
+    let forks = answer.get_summary().incomplete.iter().filter(|span| span.reason == Reason::Fork);
+    let forked_robots = Vec::from_iter(forks.map(|span| &*span.robot));
+    assert_eq!(forked_robots, ["door"], "the restored entries count as ancestors of the old branch");
 }
 
 #[test]
