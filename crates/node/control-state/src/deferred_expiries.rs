@@ -1,4 +1,5 @@
-//! The expiries of another history that wait, because this history has a hold that the other one did not know.
+//! The expiries of another history that wait, because this history has an open gap, or a hold that the other one did
+//! not know.
 //!
 //! Only a query can tell what a hold covers, so the shards' primaries subtract that and commit the rest. Until then,
 //! reads withhold all of the payloads, and nothing deletes them.
@@ -102,20 +103,32 @@ impl ControlState {
 
     /// Returns the commands that add what only `superseded` has expired, or that defer it.
     pub(crate) fn list_expiry_commands(&self, superseded: &Self) -> Vec<Command> {
-        let known_holds = HoldTimes::from_iter(superseded.holds.iter().map(|hold| hold.created_at));
-        let mut changes = self.expiry_set.list_missing_changes(&superseded.expiry_set);
-        let mut commands = match self.iter_unknown_holds(&known_holds).next() {
-            None => create_expiry_commands(None, &std::mem::take(&mut changes)),
-            Some(_) => Vec::new(),
-        };
-        commands.extend(self.list_deferrals(&known_holds, changes));
-        // The other history can have ended before it had decided its own deferred changes.
-        let deferred = &superseded.imports.deferred_expiries;
-        for known_holds in deferred.iter_known_holds() {
-            let changes = deferred.iter_chains(known_holds).flat_map(|(_, changes)| changes.iter().cloned());
-            commands.extend(self.list_deferrals(known_holds, changes.collect()));
+        if self.iter_unknown_holds(&superseded.list_hold_times()).next().is_some() {
+            return self.list_withholding_commands(superseded);
         }
+        let mut commands = create_expiry_commands(None, &self.expiry_set.list_missing_changes(&superseded.expiry_set));
+        commands.extend(self.list_inherited_deferrals(superseded));
         commands
+    }
+
+    /// Returns the commands that defer what only `other` has expired or deferred. Nothing is deleted while a gap is open.
+    pub fn list_withholding_commands(&self, other: &Self) -> Vec<Command> {
+        let changes = self.expiry_set.list_missing_changes(&other.expiry_set);
+        [self.list_deferrals(&other.list_hold_times(), changes), self.list_inherited_deferrals(other)].concat()
+    }
+
+    fn list_hold_times(&self) -> HoldTimes {
+        self.holds.iter().map(|hold| hold.created_at).collect()
+    }
+
+    /// The history of `other` can have ended before it had decided its own deferred changes.
+    fn list_inherited_deferrals(&self, other: &Self) -> Vec<Command> {
+        let deferred = &other.imports.deferred_expiries;
+        let list_commands = |known_holds| {
+            let changes = deferred.iter_chains(known_holds).flat_map(|(_, changes)| changes.iter().cloned());
+            self.list_deferrals(known_holds, changes.collect())
+        };
+        deferred.iter_known_holds().flat_map(list_commands).collect()
     }
 
     fn list_deferrals(&self, known_holds: &HoldTimes, mut changes: Vec<ExpiryChange>) -> Vec<Command> {

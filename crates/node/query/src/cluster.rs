@@ -32,7 +32,10 @@ impl Cluster {
             let state = self.control.get_state();
             state.is_being_restored() || state.find_open_gap().is_some()
         };
-        !is_incomplete() && self.confirm_version().await && self.control.confirm_lineage().await && !is_incomplete()
+        let is_current = !is_incomplete() && self.confirm_version().await;
+        // The check of the era also commits the lost history's expiries, which even an unconfirmed answer enforces.
+        let needs_check = is_current || self.control.get_state().find_open_gap().is_some();
+        needs_check && self.control.confirm_lineage().await && is_current && !is_incomplete()
     }
 
     /// Returns whether a majority of the voters is live, so that this node is not cut off.

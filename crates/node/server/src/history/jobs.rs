@@ -145,8 +145,13 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
     };
     let change = change.map(|change| RetentionChange { types: change.types, max_age_seconds: change.max_age_seconds });
     if let Some(plan) = plan_retention(node, RuleChoice::Latest(change)).await.map_err(ArchiveError::Retention)? {
+        let previous_set = node.control.get_state().expiry_set.clone();
         archive.apply_retention(plan, is_dry_run, report_progress).await?;
         let state = node.control.get_state();
+        // After a rollback, only the archive's copy of the state says which payloads have expired.
+        if !is_dry_run && !state.expiry_set.is_same_version(&previous_set) {
+            archive_state(node, state.state_archive.changed_version).await?;
+        }
         let robots = archive.list_withheld_robots().into_iter().filter_map(|id| state.robots.get(id));
         status.lock().withheld_robots = robots.map(|robot| robot.name.clone()).collect();
     }

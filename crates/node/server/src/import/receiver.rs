@@ -197,7 +197,7 @@ fn list_node_names(state: &ControlState, nodes: &BTreeSet<NodeId>) -> String {
 /// Returns a sentence for each pending import, which says how to end it.
 pub fn describe_pending_imports(state: &ControlState) -> impl Iterator<Item = String> {
     let deferral = (!state.imports.deferred_expiries.is_empty()).then(|| {
-        "payloads that an imported history has expired are withheld, until every hold has been evaluated".to_owned()
+        "payloads that another history has expired are withheld, until every hold has been evaluated".to_owned()
     });
     let imports = state.imports.iter().map(|(name, import)| {
         let (robot_count, nodes) = (import.robots.len(), list_node_names(state, &import.lost_nodes));

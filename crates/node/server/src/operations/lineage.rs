@@ -82,9 +82,12 @@ async fn compare_archive(node: &Node, objects: &EncryptedObjects) -> Result<Vec<
     if has_later_copy() {
         control.confirm_version().await.map_err(describe_outage)?;
     }
-    if has_later_copy() {
-        if let (Some(copy), _) = read_latest_copy(objects, &copies).await? {
+    if has_later_copy() || control.get_state().find_open_gap().is_some() {
+        if let (Some(copy), _) = read_latest_copy(objects, &copies).await?
+            && (has_later_copy() || !control.get_state().contains_mark(&copy.state.get_head()))
+        {
             control.report_position(copy.state.get_position(), GapCause::Archive).await.map_err(describe_outage)?;
+            withhold_lost_expiries(node, &copy.state).await?;
         }
         if control.get_state().find_open_gap().is_none() && has_later_copy() {
             control.propose(Command::RecordRollback).await.map_err(describe_outage)?;
@@ -92,6 +95,19 @@ async fn compare_archive(node: &Node, objects: &EncryptedObjects) -> Result<Vec<
     }
     node.history.state_archiver.markers.has_compared.store(true, Ordering::Relaxed);
     Ok(markers)
+}
+
+/// While a gap is open, makes reads withhold the payloads that the history of `lost` has expired.
+///
+/// The changes are only deferred, because another lost history can have a hold on them.
+async fn withhold_lost_expiries(node: &Node, lost: &ControlState) -> Result<(), ArchiveError> {
+    let state = node.control.get_state();
+    if state.find_open_gap().is_some() {
+        for command in state.list_withholding_commands(lost) {
+            node.control.propose(command).await.map_err(describe_outage)?;
+        }
+    }
+    Ok(())
 }
 
 fn is_unreserved(state: &ControlState, copy_number: u64) -> bool {

@@ -149,6 +149,51 @@ async fn import_of_the_later_disks_closes_the_gap_and_resumes_archiving() {
     archive_everything(&cluster).await;
 }
 
+/// Returns the types of the events since `start`, each with whether node `index` serves its payload.
+async fn list_served_payloads(cluster: &TestCluster, index: usize, start: Timestamp) -> Vec<(String, bool)> {
+    let query = json!({"selection": {"site": "plant", "from": start.to_string(), "to": Timestamp::now().to_string()}});
+    let client = cluster.nodes.client().with_single_endpoint(index);
+    let answer: Value = wait_until("the node answers", async || client.post_json("/v1/query", &query).await.ok()).await;
+    let describe = |event: &Value| (event["type"].as_str().unwrap().to_owned(), event["payload_base64"].is_string());
+    answer["events"].as_array().unwrap().iter().map(describe).collect()
+}
+
+#[tokio::test]
+async fn rolled_back_cluster_withholds_the_payloads_that_the_archived_state_has_expired() {
+    let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
+    let create_event = |name| json!({"type": name, "payload": "secret"});
+    record_with(&cluster, "cart", "", &[create_event("stored"), create_event("kept")]).await;
+    save_data_directories(&cluster).await;
+    record_with(&cluster, "cart", "--offline", &[create_event("resent")]).await;
+    copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
+    record_with(&cluster, "cart", "", &[]).await;
+    cluster.run("retention set --type stored --type resent --max-age 1s").await.assert_success();
+    let expected = [("stored", false), ("kept", true), ("resent", false)].map(|(name, flag)| (name.to_owned(), flag));
+    wait_until("the payloads have expired", async || {
+        cluster.run("retention apply").await.assert_success();
+        (list_served_payloads(&cluster, 0, start).await == expected).then_some(())
+    })
+    .await;
+    restart_nodes(&cluster, swap_with_old_directory).await;
+
+    let is_withholding = async || cluster.run("status").await.stdout.contains("another history has expired");
+    record_with(&cluster, "image", "", &[]).await;
+    wait_until("the expiries are deferred", async || is_withholding().await.then_some(())).await;
+    for index in 0..3 {
+        let is_whole = |payloads: &Vec<_>| payloads.len() == expected.len();
+        let list_all = async || Some(list_served_payloads(&cluster, index, start).await).filter(is_whole);
+        assert_eq!(wait_until("the resent event is listed", list_all).await, expected);
+    }
+    assert_eq!(list_gap_states(&cluster).await, ["open"]);
+    assert!(is_withholding().await);
+
+    for index in 0..3 {
+        import_old_directory(&cluster, index).await;
+    }
+    wait_until("the expiries are committed", async || (!is_withholding().await).then_some(())).await;
+    assert_eq!(list_served_payloads(&cluster, 0, start).await, expected);
+}
+
 async fn has_pending_import(cluster: &TestCluster) -> bool {
     let output = cluster.run("status").await;
     assert!(output.stdout.contains("Robots"), "{output:?}");
