@@ -1,6 +1,7 @@
 //! Starts clusters and runs `cbb` commands as a user does.
 
 use std::ffi::OsStr;
+use std::io::{Seek, Write};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -9,7 +10,6 @@ use std::time::Duration;
 use cbb_cluster::{ClusterOptions, LocalCluster};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout};
 
 /// The binary under test.
@@ -81,14 +81,14 @@ impl Workspace {
         self.run_with_input(command_line.split_whitespace(), "").await
     }
 
-    /// Runs `cbb` with `arguments`, and `input` on stdin.
+    /// Runs `cbb` with `arguments`, and a file with `input` as stdin.
+    ///
+    /// In a pipe, a line would wait for the start of an agent, which declares a wait above 0.5 s as an `overflow`.
     pub async fn run_with_input(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>, input: &str) -> Output {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(input.as_bytes()).and_then(|()| file.rewind()).unwrap();
         let mut command = self.build_command(arguments);
-        let mut child = command.spawn().unwrap();
-        let mut stdin = child.stdin.take().unwrap();
-        // A command that fails early closes stdin; its exit status tells.
-        let write_input = async move { drop(stdin.write_all(input.as_bytes()).await) };
-        let finished = timeout(TEST_TIMEOUT, async { tokio::join!(child.wait_with_output(), write_input).0 }).await;
+        let finished = timeout(TEST_TIMEOUT, command.stdin(file).output()).await;
         let output = finished.unwrap_or_else(|_| panic!("timeout of {command:?}")).unwrap();
         Output {
             status: output.status.code().unwrap_or_else(|| panic!("{command:?}: {output:?}")),

@@ -11,6 +11,10 @@ use tokio::process::{Child, ChildStdout};
 
 use crate::harness::{Output, TestCluster, Workspace};
 
+/// The request whose response precedes the first event in a pipe. An event that waits for the agent's start for more
+/// than 0.5 s makes that span an `overflow`.
+pub const START_PROBE: &str = r#"{"command": "get_status"}"#;
+
 /// Returns the file `name` of `CBB_TEST_DATA`, or says that the test checks nothing.
 pub fn find_test_data(name: &str) -> Option<PathBuf> {
     let directory = std::env::var_os("CBB_TEST_DATA");
@@ -35,6 +39,7 @@ pub async fn run_agent(workspace: &Workspace, directory: &str, options: &str, in
 pub struct RunningAgent {
     child: Child,
     lines: Lines<BufReader<ChildStdout>>,
+    has_responded: bool,
 }
 
 impl RunningAgent {
@@ -42,7 +47,7 @@ impl RunningAgent {
         let command_line = format!("agent --stdio --robot-dir {directory} {options}");
         let mut child = workspace.build_command(command_line.split_whitespace()).spawn().unwrap();
         let lines = BufReader::new(child.stdout.take().unwrap()).lines();
-        Self { child, lines }
+        Self { child, lines, has_responded: false }
     }
 
     async fn read_line(&mut self) -> Value {
@@ -51,6 +56,13 @@ impl RunningAgent {
 
     /// Sends `request` and returns its response.
     pub async fn send_request(&mut self, request: impl std::fmt::Display) -> Value {
+        if !std::mem::replace(&mut self.has_responded, true) {
+            self.exchange_lines(START_PROBE).await;
+        }
+        self.exchange_lines(request).await
+    }
+
+    async fn exchange_lines(&mut self, request: impl std::fmt::Display) -> Value {
         self.child.stdin.as_mut().unwrap().write_all(format!("{request}\n").as_bytes()).await.unwrap();
         loop {
             let line = self.read_line().await;

@@ -8,10 +8,11 @@ use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Child;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use crate::harness::{Workspace, wait_until};
+use crate::robot_session::START_PROBE;
 
 const EVENT_INTERVAL: Duration = Duration::from_millis(25);
 const QUERY_INTERVAL: Duration = Duration::from_millis(300);
@@ -47,7 +48,10 @@ pub async fn query_site(workspace: &Workspace) -> Value {
 
 async fn run_agent(mut agent: Child, answers: Arc<Mutex<Answers>>, is_finished: watch::Receiver<bool>) {
     let (mut input, output) = (agent.stdin.take().unwrap(), agent.stdout.take().unwrap());
+    let has_started = &Notify::new();
     let write_events = async move {
+        input.write_all(format!("{START_PROBE}\n").as_bytes()).await.unwrap();
+        has_started.notified().await;
         while !*is_finished.borrow() {
             let event = json!({"type": "step", "zone": "dock-7", "payload": Timestamp::now().to_string()});
             input.write_all(format!("{event}\n").as_bytes()).await.unwrap();
@@ -61,9 +65,12 @@ async fn run_agent(mut agent: Child, answers: Arc<Mutex<Answers>>, is_finished: 
             let mut answers = answers.lock().unwrap();
             match answer["sequence"].as_u64() {
                 Some(sequence) => answers.recorded.push((sequence, answer["hash"].as_str().unwrap().to_owned())),
+                None if answer["status"].is_object() => has_started.notify_one(),
                 None => answers.saved_ranges.push(serde_json::from_value(answer["saved"].take()).expect(&line)),
             }
         }
+        // An agent that fails to start gives no response.
+        has_started.notify_one();
     };
     let (output, ..) = tokio::join!(agent.wait_with_output(), write_events, read_answers);
     let output = output.unwrap();
