@@ -85,6 +85,16 @@ rest on the extent's receipt. Forked streams and existing extents keep their spa
 but 100 resent ones were served. Without one, the old disks served theirs. An import ended both, and a restore the first. An import adds only longer rules, and
 without a rule no pass compares or names withheld copies, so those stayed on disk, unserved, until a rule was set.
 
+The check of an era now reads the archive's copy of the lost state, and defers its expiries as an import does, so reads withhold them and nothing deletes them while the gap is open.
+A query waits for that check even if a robot has opened the gap first. `cbb retention apply` also archives the state before it returns, since the leader's copy follows only within a second.
+The test is `rolled_back_cluster_withholds_the_payloads_that_the_archived_state_has_expired`.
+
+| Rejected, on paper | Reason |
+|---|---|
+| Commit the copy's expiries at once | A third history can have a hold on them, and an open gap deletes nothing |
+| Without a copy, withhold whatever the known rules make due | The lost period can have had a hold, or a shorter rule. The first hides evidence, and the second still leaks |
+| Archive the state with each commit of a scheduled pass | Each shard of each pass would write a whole copy |
+
 **The tests of seed 7111** were run against planted defects.
 
 | Defect | Failing tests |
