@@ -58,7 +58,11 @@ async fn enrollment_token_adds_no_chain_to_a_registered_key() {
     let enroll = async |token: &str, chain_byte: &str| {
         let keys =
             json!({"public_key": SigningKey::from_seed([1; 32]).get_public_key(), "chain": chain_byte.repeat(32)});
-        post_json(&cluster, "/v1/enrollment", token, keys).await
+        let (status, body) = post_json(&cluster, "/v1/enrollment", token, keys).await;
+        let mut response: serde_json::Value = serde_json::from_str(&body).unwrap();
+        // The cluster's position advances between two responses.
+        response["position_base64"].take();
+        (status, response)
     };
     let first_response = enroll(&token, "aa").await;
     assert_eq!(first_response.0, 200);
