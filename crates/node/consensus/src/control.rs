@@ -287,7 +287,7 @@ impl Control {
         self.member.proposals.submit(&command).await
     }
 
-    /// Like [`Control::propose`], and the only safe way to commit [`Command::SetShardReplicas`].
+    /// Like [`Control::propose`], and the only safe way to commit a change of a shard's replicas.
     pub async fn change_layout(&self, command: Command) -> Result<Outcome, ControlError> {
         self.member.change_layout(command).await
     }

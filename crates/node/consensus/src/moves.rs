@@ -17,7 +17,9 @@ impl Member {
     /// and each new replica must be serving. One that is still starting would be a second fault of the shard.
     pub async fn change_layout(&self, command: Command) -> Result<Outcome, ControlError> {
         let state = self.get_state();
-        let Command::SetShardReplicas { shard, replicas, .. } = command else {
+        let (Command::SetShardReplicas { shard, replicas, .. }
+        | Command::SetShardReplicasInTwoDomains { shard, replicas, .. }) = command
+        else {
             return self.proposals.submit(&command).await;
         };
         let is_moved = |old: &&std::sync::Arc<Shard>| replicas.iter().any(|node| !old.replicas.contains(node));

@@ -126,6 +126,8 @@ pub enum Command {
     ImportRobot(Box<ImportedRobot>),
     /// Records entries that precede a revocation. Idempotent.
     AddRevocationHeads(Vec<RevocationHead>),
+    /// As `SetShardReplicas`, but a new replica may share its failure domain with one other replica.
+    SetShardReplicasInTwoDomains { shard: ShardId, expected_epoch: u64, replicas: ReplicaSet },
 }
 
 impl Command {

@@ -29,6 +29,7 @@ mod moves;
 mod names;
 mod nodes;
 pub mod placement;
+mod quorum;
 mod restoration;
 mod retention;
 mod retention_schedule;

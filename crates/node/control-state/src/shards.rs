@@ -12,11 +12,20 @@ use crate::{CommandError, ControlState, History};
 
 /// The number of replicas of a shard.
 pub const REPLICA_COUNT: usize = 3;
-/// The number of replicas in a read or write quorum.
+/// The number of replicas in a quorum. A write also needs two failure domains: see [`crate::Nodes::is_write_quorum`].
 pub const QUORUM_SIZE: usize = 2;
 
 /// The nodes that store a shard. The first live one is the shard's primary.
 pub type ReplicaSet = [NodeId; REPLICA_COUNT];
+
+/// What a change of replicas requires of their failure domains.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DomainRule {
+    /// A new replica shares its failure domain with no other replica.
+    Distinct,
+    /// The replicas contain a write quorum.
+    WriteQuorum,
+}
 
 /// A group of robots that are stored on the same nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,6 +305,7 @@ impl ControlState {
         id: ShardId,
         expected_epoch: u64,
         replicas: ReplicaSet,
+        rule: DomainRule,
     ) -> Result<(), CommandError> {
         let mut shard = Shard::clone(self.shards.require(id)?);
         if shard.epoch != expected_epoch {
@@ -303,7 +313,7 @@ impl ControlState {
             return Err(CommandError::Conflict(message));
         }
         if BTreeSet::from(replicas) != BTreeSet::from(shard.replicas) {
-            self.validate_replicas(&shard, replicas)?;
+            self.validate_replicas(&shard, replicas, rule)?;
             shard.previous.push(shard.replicas);
             shard.copied_by.clear();
             shard.epoch = self.version;
@@ -313,7 +323,7 @@ impl ControlState {
         Ok(())
     }
 
-    fn validate_replicas(&self, shard: &Shard, replicas: ReplicaSet) -> Result<(), CommandError> {
+    fn validate_replicas(&self, shard: &Shard, replicas: ReplicaSet, rule: DomainRule) -> Result<(), CommandError> {
         let site = self.sites.require(shard.site)?;
         let invalid = |reason: String| Err(CommandError::invalid("replica set", reason));
         if BTreeSet::from(replicas).len() < REPLICA_COUNT {
@@ -324,11 +334,14 @@ impl ControlState {
             if !node.can_store(site) {
                 return invalid(format!("node {} is not active or lacks the labels of site {}", node.name, site.name));
             }
-            for other in replicas.into_iter().filter(|other| *other != id) {
+            for other in replicas.into_iter().filter(|other| *other != id && rule == DomainRule::Distinct) {
                 if self.nodes.require(other)?.failure_domain == node.failure_domain {
                     return invalid(format!("nodes {id} and {other} share failure domain {}", node.failure_domain));
                 }
             }
+        }
+        if rule == DomainRule::WriteQuorum && !self.nodes.is_write_quorum(replicas) {
+            return invalid(format!("{replicas:?} are all in one failure domain"));
         }
         Ok(())
     }

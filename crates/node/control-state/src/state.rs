@@ -231,7 +231,10 @@ impl ControlState {
             Command::SetNodeDown { node, down_since } => self.nodes.set_down(node, down_since),
             Command::SetPlacementSettings(settings) => settings.validate().map(|()| self.settings = settings),
             Command::SetShardReplicas { shard, expected_epoch, replicas } => {
-                self.set_shard_replicas(shard, expected_epoch, replicas)
+                self.set_shard_replicas(shard, expected_epoch, replicas, DomainRule::Distinct)
+            }
+            Command::SetShardReplicasInTwoDomains { shard, expected_epoch, replicas } => {
+                self.set_shard_replicas(shard, expected_epoch, replicas, DomainRule::WriteQuorum)
             }
             Command::ShardCopied { shard, epoch, node } => self.shards.record_copy(shard, epoch, node),
             Command::ReportFinding(finding) => self.findings.insert(*finding, self.version),

@@ -139,7 +139,7 @@ async fn check_removable(state: &AppState, registry: &ControlState, node: &Node)
     let (name, shard_count) = (&node.name, registry.shards.iter_node(node.id).count());
     if shard_count > 0 && state.node.control.is_declared_lost(node.id) {
         for site in registry.shards.iter_node(node.id).filter_map(|shard| registry.sites.get(shard.site)) {
-            registry.check_failure_domains(site).map_err(|cause| {
+            registry.check_replacement_nodes(site).map_err(|cause| {
                 CommandError::Conflict(format!("the shards of node {name} cannot move; join a new node first: {cause}"))
             })?;
         }
@@ -163,6 +163,18 @@ async fn check_removable(state: &AppState, registry: &ControlState, node: &Node)
     Err(CommandError::Conflict(format!("{message}; `cbb node drain` waits for that")).into())
 }
 
+/// Refuses a `command` that would put all replicas of a shard in one failure domain, and so stop its recording.
+fn check_write_quorums(registry: &ControlState, command: &Command) -> Result<(), CommandError> {
+    let mut updated = registry.clone();
+    updated.apply(command.clone())?;
+    let mut shards = registry.shards.iter().filter(|shard| registry.nodes.is_write_quorum(shard.replicas));
+    shards.find(|shard| !updated.nodes.is_write_quorum(shard.replicas)).map_or(Ok(()), |shard| {
+        let reason =
+            format!("all replicas of shard {} would be in one failure domain; wait until it has moved", shard.id);
+        Err(CommandError::Conflict(reason))
+    })
+}
+
 /// Changes the addresses, the failure domain or the labels of a node.
 #[utoipa::path(post, path = "/v1/nodes/update", tag = "operation", request_body = NodeChange, responses((status = 200)))]
 async fn update_node(
@@ -175,8 +187,10 @@ async fn update_node(
     for (field, address) in [("address", &address), ("api_address", &api_address)] {
         address.iter().try_for_each(|address| validate_address(field, address))?;
     }
-    let node = find_node(&*state.get_confirmed_state().await?, &node)?.id;
+    let registry = state.get_confirmed_state().await?;
+    let node = find_node(&registry, &node)?.id;
     let command = Command::UpdateNode(NodeUpdate { node, address, api_address, failure_domain, labels });
+    check_write_quorums(&registry, &command)?;
     state.propose_audited(&principal, "node.update", None, &change, command).await?;
     Ok(Json(()))
 }

@@ -1,11 +1,11 @@
-//! Writes verified records to the replicas of their shards, and waits for two of three.
+//! Writes verified records to the replicas of their shards, and waits for a write quorum.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_control_state::{ControlState, QUORUM_SIZE, ReplicaSet};
+use cbb_control_state::{ControlState, Nodes, QUORUM_SIZE, ReplicaSet};
 use cbb_format::{NodeId, StoredRecord};
 use cbb_protocol::{Rpc, TrafficClass, collect_replies};
 use cbb_storage::Priority;
@@ -25,14 +25,14 @@ const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a remote coordinator is awaited before the next is asked too. A paused node counts as live for longer.
 const FORWARD_HEDGE_DELAY: Duration = Duration::from_millis(300);
 
-/// Why a record is not known to be durable on two replicas.
+/// Why a record is not known to be durable on a write quorum.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum WriteError {
     #[error("node {0} is not a replica of the robot's shard")]
     NotReplica(NodeId),
     #[error("the shard's previous replicas are not fenced yet")]
     NotFenced,
-    #[error("fewer than {QUORUM_SIZE} replicas saved the segment: {0}")]
+    #[error("fewer than {QUORUM_SIZE} replicas in different failure domains saved the segment: {0}")]
     NoQuorum(String),
     #[error("the archive cannot confirm that the segment is a duplicate")]
     NeedsArchive,
@@ -135,6 +135,8 @@ impl Target {
 /// A write that has been sent to all replicas.
 pub(crate) struct PendingWrite {
     context: Arc<Context>,
+    /// The failure domains of the targets, as of the start of the write.
+    nodes: Nodes,
     targets: Vec<Target>,
     replies: FuturesUnordered<BoxFuture<'static, (usize, Result<Confirmation, String>)>>,
     /// For each record, `Ok` while it waits for a quorum, or the reason that it was not sent.
@@ -163,8 +165,11 @@ impl PendingWrite {
                 Ok(confirmation) => target.confirmation = Some(confirmation),
                 Err(cause) => causes.push(format!("node {}: {cause}", target.node)),
             }
-            for (index, copy_count) in self.count_copies(is_waiting.len()).into_iter().enumerate() {
-                if copy_count >= QUORUM_SIZE && std::mem::take(&mut is_waiting[index]) {
+            let targets = Vec::from_iter(self.targets.iter().filter(|target| self.has_valid_confirmation(target)));
+            for (index, is_waiting) in is_waiting.iter_mut().enumerate().filter(|(_, is_waiting)| **is_waiting) {
+                let holders = targets.iter().filter(|target| target.find_placement(index) == Some(Placement::Durable));
+                if self.nodes.is_write_quorum(holders.map(|target| target.node)) {
+                    *is_waiting = false;
                     on_outcome(index, Ok(()));
                 }
             }
@@ -181,22 +186,13 @@ impl PendingWrite {
         self.replies.for_each(|_| async {})
     }
 
-    /// Counts the durable copies of each record. A node that has restarted since it confirmed may
-    /// have lost its disk and already listed its peers, so that confirmation no longer counts.
-    fn count_copies(&self, record_count: usize) -> Vec<usize> {
-        let mut copy_counts = vec![0; record_count];
-        for target in &self.targets {
-            let Some(confirmation) = &target.confirmation else {
-                continue;
-            };
+    /// A node that has restarted since it confirmed may have lost its disk and already listed its peers, so that
+    /// confirmation no longer counts.
+    fn has_valid_confirmation(&self, target: &Target) -> bool {
+        target.confirmation.as_ref().is_some_and(|confirmation| {
             let announced = self.context.fencing.get_incarnation(target.node);
-            if announced == target.announced_incarnation || announced == Some(confirmation.incarnation) {
-                for (index, placement) in target.record_indexes.iter().zip(&confirmation.placements) {
-                    copy_counts[*index] += usize::from(*placement == Placement::Durable);
-                }
-            }
-        }
-        copy_counts
+            announced == target.announced_incarnation || announced == Some(confirmation.incarnation)
+        })
     }
 }
 
@@ -258,8 +254,13 @@ impl Context {
         };
         let admissions: Vec<_> = shards.iter().enumerate().map(admit_record).collect();
 
-        let mut write =
-            PendingWrite { context: self.clone(), targets: Vec::new(), replies: FuturesUnordered::new(), admissions };
+        let mut write = PendingWrite {
+            context: self.clone(),
+            nodes: state.nodes.clone(),
+            targets: Vec::new(),
+            replies: FuturesUnordered::new(),
+            admissions,
+        };
         let local_indexes = indexes_by_node.remove(&self.node_id).unwrap_or_default();
         for (peer, record_indexes) in indexes_by_node {
             let attachment = encode_records(record_indexes.iter().map(|index| &records[*index]));

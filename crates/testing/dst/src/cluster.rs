@@ -187,14 +187,14 @@ impl Server {
     }
 }
 
-/// Returns a cluster on `machines`.
-pub fn generate_cluster(platform: &Platform, machines: &[Machine]) -> NewCluster {
+/// Returns a cluster on `machines`, which take turns among `domain_count` failure domains.
+pub fn generate_cluster(platform: &Platform, machines: &[Machine], domain_count: usize) -> NewCluster {
     let config = parse_node_config();
     let describe_node = |machine: &Machine| NodeDescription {
         name: format_node_name(machine.host),
         address: format_address(machine.host, config.listen_address.port()),
         api_address: format_address(machine.host, config.http.listen_address.port()),
-        failure_domain: format!("rack-{}", machine.host),
+        failure_domain: format!("rack-{}", machine.host % domain_count),
         labels: Default::default(),
     };
     let descriptions: Vec<_> = machines.iter().map(describe_node).collect();

@@ -10,6 +10,8 @@ mod audit;
 mod blocking_pool;
 mod checks;
 mod cluster;
+#[cfg(test)]
+mod domain_outage;
 mod faults;
 mod fleet;
 mod follow_ups;

@@ -42,6 +42,8 @@ pub struct Setup {
     pub has_other_site: bool,
     /// The number of robots that are not enrolled at the start.
     pub late_robot_count: usize,
+    /// Whether there are two nodes in each of three failure domains. Otherwise each node has a failure domain of its own.
+    pub has_shared_domains: bool,
 }
 
 pub struct Simulation {
@@ -58,13 +60,14 @@ impl Simulation {
         let mut random = StdRng::seed_from_u64(seed);
         let (true_clock, fabric) = (TokioClock::new(START_TIME), Fabric::new(StdRng::from_rng(&mut random)));
         let (node_count, first_robot_count) = (random.random_range(3..=6), random.random_range(3..=5));
+        let (node_count, domain_count) = if setup.has_shared_domains { (6, 3) } else { (node_count, node_count) };
         let robot_count = first_robot_count + setup.late_robot_count;
         let mut machines: Vec<_> = (0..node_count + robot_count)
             .map(|host| Machine::new(host, fabric.clone(), true_clock, &mut random))
             .collect();
         let robot_machines = machines.split_off(node_count);
         let NewCluster { mut state, identities, client_config } =
-            generate_cluster(&machines[0].start_process(), &machines);
+            generate_cluster(&machines[0].start_process(), &machines, domain_count);
         state.apply(Command::CreateSite(describe_site(SITE))).expect("the site is new");
         if setup.has_other_site {
             state.apply(Command::CreateSite(describe_site(OTHER_SITE))).expect("the site is new");

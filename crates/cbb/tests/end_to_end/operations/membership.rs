@@ -121,6 +121,34 @@ async fn dead_leader_gets_its_third_copies_replaced_under_load() {
 }
 
 #[tokio::test]
+async fn third_copies_leave_a_dead_failure_domain_and_return_to_it() {
+    let cluster = TestCluster::start_with(4, "").await;
+    cluster.run("node update node-4 --failure-domain node-1").await.assert_success();
+    cluster.run("placement --replacement-grace 5s --min-shard-load 150 --max-shard-load 150").await.assert_success();
+    let workload = Workload::start(&cluster, 2).await;
+    let list_problems = async || cluster.run("status --format json").await.parse_json()["problems"].to_string();
+
+    let lose_domain = async {
+        cluster.nodes.kill_node(2).await.unwrap();
+        wait_for_shards(&cluster, "node-3 has no shards", |shards| count_shards(shards, "node-3") == 0).await;
+    };
+    workload.run_with_queries(&cluster, lose_domain).await;
+    assert!(list_problems().await.contains("two replicas in one failure domain"));
+    cluster.run("node safe-to-stop node-2").await.assert_error(3, "only one failure domain");
+    cluster.run("node update node-2 --failure-domain node-1").await.assert_error(2, "would be in one failure domain");
+
+    let restore_domain = async {
+        cluster.nodes.start_node(2).await.unwrap();
+        let is_restored = |shards: &[Value]| count_shards(shards, "node-3") == shards.len();
+        wait_for_shards(&cluster, "node-3 has every shard", is_restored).await;
+        cluster.run("node safe-to-stop node-2 --wait 2m").await.assert_success();
+    };
+    workload.run_with_queries(&cluster, restore_domain).await;
+    assert!(!list_problems().await.contains("one failure domain"));
+    workload.finish(&cluster).await;
+}
+
+#[tokio::test]
 async fn recording_and_queries_continue_without_a_raft_majority() {
     let cluster = TestCluster::start_with(6, "").await;
     for id in 4..=6 {

@@ -29,6 +29,15 @@ impl ControlState {
         self.choose_replicas(site).map(|_| ())
     }
 
+    /// Checks that the nodes that can store `site` suffice to replace a lost replica: three nodes with a write quorum.
+    pub fn check_replacement_nodes(&self, site: &Site) -> Result<(), CommandError> {
+        let nodes = || self.nodes.iter().filter(|node| node.can_store(site)).map(|node| node.id);
+        match nodes().count() >= REPLICA_COUNT && self.nodes.is_write_quorum(nodes()) {
+            true => Ok(()),
+            false => self.check_failure_domains(site),
+        }
+    }
+
     fn choose_replicas(&self, site: &Site) -> Result<ReplicaSet, CommandError> {
         let mut replicas = Vec::with_capacity(REPLICA_COUNT);
         while replicas.len() < REPLICA_COUNT {

@@ -38,6 +38,7 @@ pub fn plan_changes(state: &ControlState, health: &ClusterHealth) -> Vec<Command
     let mut planner =
         Planner { state: state.clone(), health, copy_counts, changed: BTreeSet::new(), commands: Vec::new() };
     state.shards.iter().for_each(|shard| planner.replace_failed_replica(shard));
+    state.shards.iter().for_each(|shard| planner.restore_write_quorum(shard));
     state.shards.iter().for_each(|shard| planner.move_misplaced_replica(shard));
     state.shards.iter().for_each(|shard| planner.split_overloaded_shard(shard));
     planner.balance_replicas();
@@ -57,17 +58,32 @@ struct Planner<'a> {
 
 impl Planner<'_> {
     /// Restores the third copy without waiting for running copies, because redundancy comes first.
+    /// If no third failure domain has a node for the copy, the copy goes to one of the other two.
     fn replace_failed_replica(&mut self, shard: &Shard) {
         let live_count = shard.replicas.iter().filter(|id| self.health.live.contains(id)).count();
         // Without a live quorum the old set cannot be fenced, so only an operator may decide.
-        let failed = shard
-            .replicas
-            .into_iter()
-            .find(|id| self.state.nodes.is_gone(*id) || (live_count >= QUORUM_SIZE && self.health.dead.contains(id)));
-        if let Some(failed) = failed
-            && let Some(target) = self.choose_target(shard, failed, |_| true)
-        {
+        let is_failed =
+            |id: &NodeId| self.state.nodes.is_gone(*id) || (live_count >= QUORUM_SIZE && self.health.dead.contains(id));
+        let replacement = shard.replicas.into_iter().filter(is_failed).find_map(|failed| {
+            let target = self.choose_target(shard, failed, |_| true);
+            Some((failed, target.or_else(|| self.choose_target_in_used_domain(shard, failed))?))
+        });
+        if let Some((failed, target)) = replacement {
             self.replace_replica(shard, failed, target);
+        }
+    }
+
+    /// Moves one of two replicas in one failure domain at once if the third replica cannot write, because the
+    /// shard acknowledges nothing until then.
+    fn restore_write_quorum(&mut self, shard: &Shard) {
+        let live_replicas = || shard.replicas.into_iter().filter(|id| self.health.live.contains(id));
+        if live_replicas().count() >= QUORUM_SIZE
+            && !self.state.nodes.is_write_quorum(live_replicas().filter(|id| !self.health.unwritable.contains(id)))
+            && !self.changed.contains(&shard.id)
+            && let Some(source) = self.find_replica_in_shared_domain(shard)
+            && let Some(target) = self.choose_target(shard, source, |_| true)
+        {
+            self.replace_replica(shard, source, target);
         }
     }
 
@@ -76,18 +92,26 @@ impl Planner<'_> {
         let Some(site) = self.state.sites.get(shard.site) else {
             return;
         };
-        let nodes: Vec<_> = shard.replicas.iter().filter_map(|id| self.state.nodes.get(*id)).collect();
-        let misplaced = nodes.iter().enumerate().find(|(index, node)| {
-            !node.can_store(site) || nodes[..*index].iter().any(|other| other.failure_domain == node.failure_domain)
+        let shared_replica = self.find_replica_in_shared_domain(shard);
+        let is_unfit = |id: &NodeId| self.state.nodes.get(*id).is_some_and(|node| !node.can_store(site));
+        let sources = shard.replicas.into_iter().filter(is_unfit).chain(shared_replica);
+        let replacement = sources.filter(|source| self.can_move_replica(shard, *source)).find_map(|source| {
+            // A shard that is in two failure domains already loses nothing by staying in two.
+            let can_share_domain = shared_replica.is_some() && is_unfit(&source);
+            let choose_fallback = || self.choose_target_in_used_domain(shard, source).filter(|_| can_share_domain);
+            Some((source, self.choose_target(shard, source, |_| true).or_else(choose_fallback)?))
         });
-        if let Some(source) = misplaced.map(|(_, node)| node.id)
-            && self.can_move_replica(shard, source)
-            // Waiting for the best target moves each replica once.
-            && let Some(target) = self.choose_target(shard, source, |_| true)
-            && self.can_copy(target)
-        {
+        // Waiting for the best target moves each replica once.
+        if let Some((source, target)) = replacement.filter(|(_, target)| self.can_copy(*target)) {
             self.replace_replica(shard, source, target);
         }
+    }
+
+    /// Returns a replica that has the failure domain of an earlier replica.
+    fn find_replica_in_shared_domain(&self, shard: &Shard) -> Option<NodeId> {
+        let [first, second, third] = shard.replicas;
+        let mut pairs = [[first, second], [first, third], [second, third]].into_iter();
+        pairs.find(|pair| !self.state.nodes.is_write_quorum(*pair)).map(|[_, later]| later)
     }
 
     fn split_overloaded_shard(&mut self, shard: &Shard) {
@@ -171,14 +195,22 @@ impl Planner<'_> {
             || unwritable.contains(&source) && !self.changed.contains(&shard.id) && shard.replicas.iter().all(is_idle)
     }
 
+    fn can_receive(&self, node: NodeId) -> bool {
+        self.health.live.contains(&node) && !self.health.unwritable.contains(&node)
+    }
+
+    /// Returns a node to replace `source` in a failure domain that the other two replicas lack.
     fn choose_target(&self, shard: &Shard, source: NodeId, accept: impl Fn(&Node) -> bool) -> Option<NodeId> {
         let others: Vec<NodeId> = shard.replicas.into_iter().filter(|node| *node != source).collect();
-        self.state.choose_node(self.state.sites.get(shard.site)?, &others, |node| {
-            node.id != source
-                && self.health.live.contains(&node.id)
-                && !self.health.unwritable.contains(&node.id)
-                && accept(node)
-        })
+        let is_candidate = |node: &Node| node.id != source && self.can_receive(node.id) && accept(node);
+        self.state.choose_node(self.state.sites.get(shard.site)?, &others, is_candidate)
+    }
+
+    /// Returns a node to replace `source` in any failure domain, if the other two replicas are a write quorum.
+    fn choose_target_in_used_domain(&self, shard: &Shard, source: NodeId) -> Option<NodeId> {
+        let others = shard.replicas.into_iter().filter(|node| *node != source);
+        let site = self.state.sites.get(shard.site).filter(|_| self.state.nodes.is_write_quorum(others))?;
+        self.state.choose_node(site, &[], |node| !shard.replicas.contains(&node.id) && self.can_receive(node.id))
     }
 
     fn replace_replica(&mut self, shard: &Shard, source: NodeId, target: NodeId) {
@@ -186,7 +218,11 @@ impl Planner<'_> {
         let mut replicas = shard.replicas;
         replicas.sort_by_key(|node| *node == source);
         let replicas = replicas.map(|node| if node == source { target } else { node });
-        if self.push(shard.id, Command::SetShardReplicas { shard: shard.id, expected_epoch: shard.epoch, replicas }) {
+        let command = match self.state.nodes.has_shared_failure_domain(replicas) {
+            true => Command::SetShardReplicasInTwoDomains { shard: shard.id, expected_epoch: shard.epoch, replicas },
+            false => Command::SetShardReplicas { shard: shard.id, expected_epoch: shard.epoch, replicas },
+        };
+        if self.push(shard.id, command) {
             *self.copy_counts.entry(target).or_default() += 1;
         }
     }

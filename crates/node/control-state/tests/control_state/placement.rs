@@ -143,6 +143,60 @@ fn replaces_no_replica_of_a_shard_without_a_live_quorum() {
     assert_eq!(settle(&mut state, &[first]), 1);
 }
 
+/// Returns nine nodes in three failure domains, of which the third has been dead for the grace period, and its nodes.
+fn create_state_without_third_domain() -> (ControlState, [NodeId; 3]) {
+    let (mut state, dead) = (create_state(9, 3), [3, 6, 9].map(NodeId));
+    populate_site(&mut state, 1000);
+    settle(&mut state, &[]);
+    assert_eq!(settle(&mut state, &dead), state.shards.iter().len());
+    (state, dead)
+}
+
+/// Returns the replica of `shard` without which it has no write quorum.
+fn find_sole_replica(state: &ControlState, shard: &Shard) -> NodeId {
+    let is_needed = |node: &NodeId| !state.nodes.is_write_quorum(shard.replicas.into_iter().filter(|id| id != node));
+    shard.replicas.into_iter().find(is_needed).unwrap()
+}
+
+#[test]
+fn third_copies_go_to_the_remaining_domains_and_move_back() {
+    let (mut state, dead) = create_state_without_third_domain();
+    assert!(dead.iter().all(|node| state.shards.iter_node(*node).count() == 0));
+    assert!(state.shards.iter().all(|shard| state.nodes.is_write_quorum(shard.replicas)));
+    settle(&mut state, &[]);
+    assert_valid_layout(&state);
+}
+
+#[test]
+fn no_shard_moves_into_one_domain() {
+    let (mut state, _) = create_state_without_third_domain();
+    settle(&mut state, &[2, 3, 5, 6, 8, 9].map(NodeId));
+    assert!(state.shards.iter().all(|shard| state.nodes.is_write_quorum(shard.replicas)));
+    let shard = state.shards.iter().next().unwrap().clone();
+    let replicas = [1, 4, 7].map(NodeId);
+    let command = Command::SetShardReplicasInTwoDomains { shard: shard.id, expected_epoch: shard.epoch, replicas };
+    assert!(state.apply(command).is_err());
+}
+
+#[test]
+fn shard_without_a_write_quorum_moves_to_the_returned_domain_at_once() {
+    let (mut state, _) = create_state_without_third_domain();
+    let mut health = assess_health(&state, &[]);
+    health.live.remove(&find_sole_replica(&state, state.shards.iter().next().unwrap()));
+    plan_changes(&state, &health).into_iter().for_each(|command| _ = state.apply(command).unwrap());
+    for shard in state.shards.iter() {
+        assert!(state.nodes.is_write_quorum(shard.replicas.into_iter().filter(|node| health.live.contains(node))));
+    }
+}
+
+#[test]
+fn node_drains_while_a_domain_is_down() {
+    let (mut state, dead) = create_state_without_third_domain();
+    set_status(&mut state, NodeId(1), NodeStatus::Draining).unwrap();
+    settle(&mut state, &dead);
+    set_status(&mut state, NodeId(1), NodeStatus::Removed).unwrap();
+}
+
 #[test]
 fn voters_span_the_failure_domains_and_avoid_dead_nodes() {
     let mut state = create_state(5, 1);

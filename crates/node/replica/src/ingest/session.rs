@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use cbb_control_state::{QUORUM_SIZE, Robot};
+use cbb_control_state::Robot;
 use cbb_format::{Finding, FindingKind, PublicKey, RobotId, SiteId};
 use cbb_platform::{EventLoopKind, Permit, WorkClass};
 use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
@@ -400,8 +400,9 @@ impl Connection {
 
     fn has_live_quorum(&self) -> bool {
         let control = &self.context.control;
-        let replicas = control.get_state().get_robot_shard(self.session.robot).map(|shard| shard.replicas);
-        replicas.into_iter().flatten().filter(|node| control.is_node_live(*node)).count() >= QUORUM_SIZE
+        let state = control.get_state();
+        let replicas = state.get_robot_shard(self.session.robot).map(|shard| shard.replicas);
+        state.nodes.is_write_quorum(replicas.into_iter().flatten().filter(|node| control.is_node_live(*node)))
     }
 
     async fn submit_upload(&self, mut upload: Upload, is_expedited: bool) {

@@ -71,7 +71,8 @@ pub(super) fn start(context: &Arc<Context>) {
 }
 
 impl Context {
-    /// Returns the answer of each replica of the chain's robot that gives one.
+    /// Returns the answer of each replica of the chain's robot that gives one, but only one answer from each failure
+    /// domain. Entries that are in two of the answers are therefore on a write quorum.
     pub async fn compare_stream(&self, stream: ForeignStream) -> Vec<ReplicaRanges> {
         let state = self.control.get_state();
         let robot = state.robots.get_by_chain(&stream.chain).map(|robot| robot.id);
@@ -79,9 +80,15 @@ impl Context {
         let request = &CompareStream { robot, stream };
         let call = async |node| {
             let timeout = if self.control.is_node_live(node) { COMPARISON_TIMEOUT } else { SUSPECT_CALL_TIMEOUT };
-            self.mesh.call(node, request, timeout).await.ok()
+            Some((node, self.mesh.call(node, request, timeout).await.ok()?))
         };
         let replicas = state.get_robot_shard(robot).into_iter().flat_map(|shard| shard.replicas);
-        futures::future::join_all(replicas.map(call)).await.into_iter().flatten().collect()
+        let mut answers = Vec::new();
+        for (node, answer) in futures::future::join_all(replicas.map(call)).await.into_iter().flatten() {
+            if answers.iter().all(|(other, _)| state.nodes.is_write_quorum([node, *other])) {
+                answers.push((node, answer));
+            }
+        }
+        answers.into_iter().map(|(_, answer)| answer).collect()
     }
 }

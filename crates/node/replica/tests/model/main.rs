@@ -4,14 +4,18 @@ mod protocol;
 mod removal;
 mod state;
 
-use protocol::{Defect, IS_DURABLE, IS_VISIBLE, Protocol};
+use protocol::{Defect, IS_DURABLE, IS_IN_TWO_DOMAINS, IS_VISIBLE, Protocol};
 use removal::{IS_AWAITED, Removal, RemovalDefect};
-use state::NodeSet;
+use state::{CLUSTER_SIZE, NodeSet};
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
 const NO_MOVE: &[NodeSet] = &[NodeSet::new([0, 1, 2])];
 const ONE_MOVE: &[NodeSet] = &[NodeSet::new([0, 1, 2]), NodeSet::new([0, 1, 3])];
 const TWO_MOVES: &[NodeSet] = &[NodeSet::new([0, 1, 2]), NodeSet::new([0, 1, 3]), NodeSet::new([0, 2, 3])];
+/// Node 3 replaces node 2, whose failure domain is down, until that failure domain returns.
+const MOVE_AND_RETURN: &[NodeSet] = &[NodeSet::new([0, 1, 2]), NodeSet::new([0, 1, 3]), NodeSet::new([0, 1, 2])];
+/// Node 3 is in the failure domain of node 0.
+const SHARED_DOMAINS: [u8; CLUSTER_SIZE] = [0, 1, 2, 0];
 
 /// Returns the correct protocol without restarts. `CBB_MODEL_RECOVERIES` raises the bound on
 /// concurrent recoveries, which multiplies the states.
@@ -19,6 +23,7 @@ fn create_model(replica_sets: &'static [NodeSet]) -> Protocol {
     let bound = std::env::var("CBB_MODEL_RECOVERIES").map_or(1, |text| text.parse().expect("a number"));
     Protocol {
         replica_sets,
+        domains: [0, 1, 2, 3],
         max_restart_count: 0,
         allows_loss: false,
         has_slow_sync: true,
@@ -63,6 +68,18 @@ fn writes_survive_two_moves() {
 }
 
 #[test]
+fn writes_stay_in_two_domains_through_a_move_into_a_used_domain_and_back() {
+    check_model(Protocol { domains: SHARED_DOMAINS, has_slow_sync: false, ..create_model(MOVE_AND_RETURN) });
+}
+
+#[test]
+fn finds_an_acknowledgement_in_one_domain() {
+    let model =
+        Protocol { domains: SHARED_DOMAINS, defect: Some(Defect::AcknowledgeInOneDomain), ..create_model(ONE_MOVE) };
+    build_checker(model).spawn_dfs().join().assert_any_discovery(IS_IN_TWO_DOMAINS);
+}
+
+#[test]
 fn finds_every_planted_defect() {
     let cases = [
         (Defect::ConfirmBeforeSync, create_model(NO_MOVE)),
@@ -83,7 +100,8 @@ fn finds_every_planted_defect() {
     ];
     for (defect, model) in cases {
         let model = Protocol { defect: Some(defect), ..model };
-        let checker = build_checker(model).spawn_dfs().join();
+        let violations = HasDiscoveries::AnyOf([IS_DURABLE, IS_VISIBLE].into());
+        let checker = build_checker(model).finish_when(violations).spawn_dfs().join();
         let path = checker.discovery(IS_DURABLE).or_else(|| checker.discovery(IS_VISIBLE));
         println!("{defect:?}: {:?}", path.unwrap_or_else(|| panic!("{defect:?} violates no property")).into_actions());
     }

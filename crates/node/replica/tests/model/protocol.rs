@@ -27,12 +27,15 @@ pub enum Defect {
     ListWithoutBarrier,
     ReadCurrentSetOnly,
     DropWithoutHandOff,
+    AcknowledgeInOneDomain,
 }
 
 #[derive(Clone)]
 pub struct Protocol {
     /// The replica sets that the shard goes through.
     pub replica_sets: &'static [NodeSet],
+    /// The failure domain of each node.
+    pub domains: [u8; CLUSTER_SIZE],
     /// How many times a node may restart, with or without a rollback of its disk.
     pub max_restart_count: u8,
     /// Whether a node may be lost for good in place of a rollback.
@@ -69,8 +72,14 @@ pub enum Action {
 
 pub const IS_DURABLE: &str = "an acknowledged record is on a disk";
 pub const IS_VISIBLE: &str = "no read quorum denies an acknowledged record";
+pub const IS_IN_TWO_DOMAINS: &str = "without a disk fault, an acknowledged record is in two failure domains";
 
 impl Protocol {
+    /// `is_write_quorum`.
+    fn is_write_quorum(&self, holders: NodeSet) -> bool {
+        holders.iter().any(|left| holders.iter().any(|right| self.domains[left] != self.domains[right]))
+    }
+
     fn has(&self, defect: Defect) -> bool {
         self.defect == Some(defect)
     }
@@ -167,13 +176,16 @@ impl Protocol {
         Some(())
     }
 
-    /// `wait_for_quorums` and `count_copies`.
+    /// `wait_for_quorums` and `has_valid_confirmation`.
     fn acknowledge(&self, state: &mut State) -> Option<()> {
         let Write::Replicating { version, targets, .. } = state.write else {
             return None;
         };
-        let is_counted = |target: &&Target| matches!(target, Target::Confirmed | Target::ConfirmedBeforeRestart);
-        require(targets.iter().filter(is_counted).count() >= 2)?;
+        let is_counted = |node: &usize| matches!(targets[*node], Target::Confirmed | Target::ConfirmedBeforeRestart);
+        let holders = NodeSet::from_iter((0..CLUSTER_SIZE).filter(is_counted));
+        require(
+            self.is_write_quorum(holders) || self.has(Defect::AcknowledgeInOneDomain) && holders.has_quorum(|_| true),
+        )?;
         state.write = Write::Acknowledged { epoch: version };
         Some(())
     }
@@ -506,6 +518,9 @@ impl Model for Protocol {
                 !state.is_acknowledged() || state.nodes.iter().any(|node| node.copy == Storage::Durable)
             }),
             Property::<Self>::always(IS_VISIBLE, |model, state| !model.has_denying_quorum(state)),
+            Property::<Self>::always(IS_IN_TWO_DOMAINS, |model, state| {
+                !state.is_acknowledged() || state.has_disk_fault || model.is_write_quorum(state.list_holders())
+            }),
         ];
         // These fail if a mistake in the model blocks the protocol, which would make it trivially safe.
         properties.push(Property::<Self>::sometimes("a write is acknowledged in the last epoch", |model, state| {
@@ -513,7 +528,7 @@ impl Model for Protocol {
                 && state.write == Write::Acknowledged { epoch: state.get_latest_shard().epoch }
         }));
         properties.push(Property::<Self>::sometimes("the record ends on exactly the last replicas", |model, state| {
-            let holders = (0..CLUSTER_SIZE).filter(|node| state.nodes[*node].copy == Storage::Durable).collect();
+            let holders = state.list_holders();
             state.write == Write::Acknowledged { epoch: 0 }
                 && state.has_disk_fault == (model.max_restart_count > 0)
                 && model.replica_sets.last() == Some(&holders)

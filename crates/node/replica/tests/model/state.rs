@@ -145,6 +145,11 @@ impl State {
         matches!(self.write, Write::Acknowledged { .. })
     }
 
+    /// Returns the nodes that have synced the record.
+    pub fn list_holders(&self) -> NodeSet {
+        (0..CLUSTER_SIZE).filter(|node| self.nodes[*node].copy == Storage::Durable).collect()
+    }
+
     pub fn get_shard(&self, version: u8) -> Shard {
         self.versions[usize::from(version)]
     }

@@ -121,14 +121,14 @@ pub async fn find_salvaged_copies(
     }
     let replies = call_replicas(node, &[shard], &request, CALL_TIMEOUT).await?;
     for (index, candidate) in request.0.iter().enumerate().filter_map(|(index, it)| Some((index, it.as_ref()?))) {
-        let has_majority = |is_counted: fn(&CopyStatus) -> bool| {
-            replies.values().filter(|reply| reply.get(index).is_some_and(is_counted)).count() > shard.replicas.len() / 2
+        let list_replicas = |is_counted: fn(&CopyStatus) -> bool| {
+            replies.iter().filter(move |(_, reply)| reply.get(index).is_some_and(is_counted)).map(|(node, _)| *node)
         };
-        if has_majority(|status| *status == CopyStatus::Saved) {
+        if state.nodes.is_write_quorum(list_replicas(|status| *status == CopyStatus::Saved)) {
             statuses[index] = CopyStatus::Saved;
         } else if candidate.is_deleted {
             statuses[index] = CopyStatus::Deleted;
-        } else if !has_majority(|status| *status != CopyStatus::Unknown) {
+        } else if list_replicas(|status| *status != CopyStatus::Unknown).count() <= shard.replicas.len() / 2 {
             statuses[index] = CopyStatus::Unknown;
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_api::operations::NodeHealth;
-use cbb_control_state::ControlState;
+use cbb_control_state::{ControlState, ReplicaSet};
 use cbb_format::NodeId;
 use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
@@ -52,6 +52,7 @@ pub async fn list_stop_blockers(node: &Node, state: &ControlState, target: NodeI
     peers.remove(&target);
     let (health, audit_blockers) = tokio::join!(fetch_health(node, peers), list_audit_blockers(node, state, target));
     let mut reasons = list_shard_blockers(state, &health, target);
+    reasons.extend(describe_domain_blocker(state, target));
     reasons.extend(describe_voter_blocker(state, &health, &voters, target));
     let replica_sets = state.shards.iter_node(target).flat_map(|shard| shard.previous.iter().chain([&shard.replicas]));
     let mut links = BTreeSet::new();
@@ -115,6 +116,18 @@ fn list_shard_blockers(state: &ControlState, health: &BTreeMap<NodeId, NodeHealt
         format!("{} {problem}, so {shard_count} shard(s) would have no quorum", get_name(state, peer))
     };
     shard_counts.into_iter().map(describe).collect()
+}
+
+/// Without `target`, a shard acknowledges nothing if its other two replicas are in one failure domain.
+fn describe_domain_blocker(state: &ControlState, target: NodeId) -> Option<String> {
+    let replica_sets = state.shards.iter_node(target).map(|shard| shard.replicas);
+    let needs_target = |replicas: &ReplicaSet| {
+        replicas.contains(&target) && !state.nodes.is_write_quorum(replicas.iter().copied().filter(|id| *id != target))
+    };
+    let shard_count = replica_sets.filter(needs_target).count();
+    (shard_count > 0).then(|| {
+        format!("{shard_count} shard(s) would have replicas in only one failure domain, and so no write quorum")
+    })
 }
 
 /// A restarted voter needs answers from a majority of the voters before it votes, so a majority

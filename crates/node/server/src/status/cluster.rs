@@ -100,6 +100,13 @@ fn list_robot_outages(sites: &[SiteStatus]) -> Vec<String> {
     problems
 }
 
+fn describe_shared_domains(state: &ControlState) -> Option<String> {
+    let shard_count = state.shards.iter().filter(|shard| state.nodes.has_shared_failure_domain(shard.replicas)).count();
+    (shard_count > 0).then(|| {
+        format!("{shard_count} shard(s) have two replicas in one failure domain, and record only while their third replica runs")
+    })
+}
+
 fn list_problems(node: &Node, members: &[MemberStatus], sites: &[SiteStatus]) -> Vec<String> {
     let mut problems = list_robot_outages(sites);
     problems.extend(node.control.get_state().find_open_gap().map(|gap| gap.describe()));
@@ -110,6 +117,7 @@ fn list_problems(node: &Node, members: &[MemberStatus], sites: &[SiteStatus]) ->
             "the nodes span {domain_count} of the {REQUIRED_DOMAIN_COUNT} failure domains that recording needs"
         ));
     }
+    problems.extend(describe_shared_domains(&node.control.get_state()));
     if node.control.get_status().leader.is_none() {
         problems.push("the control plane has no leader; ingest and queries continue on cached state".to_owned());
     }

@@ -28,6 +28,7 @@ pub fn draw_setup(seed: u64) -> Setup {
         has_witness: random.random_bool(0.4),
         has_other_site: true,
         late_robot_count: LATE_ROBOT_COUNT,
+        ..Setup::default()
     }
 }
 

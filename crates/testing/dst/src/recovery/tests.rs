@@ -43,7 +43,8 @@ async fn run_fixed_schedule(simulation: &mut Simulation) {
 }
 
 fn run_with_defect(defect: Option<Defect>) -> Outcome {
-    let setup = Setup { has_archive: true, has_witness: true, has_other_site: true, late_robot_count: 1 };
+    let setup =
+        Setup { has_archive: true, has_witness: true, has_other_site: true, late_robot_count: 1, ..Setup::default() };
     run_schedule(1, Variant { defect, ..Variant::default() }, setup, run_fixed_schedule)
 }
 
