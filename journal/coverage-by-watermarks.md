@@ -55,7 +55,11 @@ The steady medians differ by 1.4%, and the bytes by 0.3%. The third run of e31c8
 
 A script that saves an event after its window and queries at once was covered before, and now gets `not_sealed` for about a second. The commit "Wait for the closing watermark of a recent window"
 repeats such a query for up to 3 s, and the next commit removes that. It made those scripts pass, but most investigations at the peak ask about a window that ended under 5 s ago, and
-their limit is 1 s. Its latency was not measured. It also shifted recovery seed 43 into the open bug of false `after_revocation` marks. The wait belongs in the client, as an option.
+their limit is 1 s. Its latency was not measured. It also shifted recovery seed 43 into the open bug of false `after_revocation` marks. The wait belongs in the client.
+
+A node now only says, in the header `cbb-watermark-imminent`, that the window ended under 3 s ago and that a `not_sealed` robot has a sealed entry after it. `cbb query` and `cbb export`
+then repeat the request every 300 ms for at most 2 s. The hint is a header and not part of the summary, because it depends on the present time, which a bundle's verifier cannot recompute.
+The cost is one evaluation and one audit entry for each repetition, and 2 s for each recent window of a robot whose source lags by design. The API, Python and the simulator do not wait.
 
 ## Independent check
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use cbb_api::query::{ExportRequest, ResultCounts};
 use cbb_api::warnings::read_warnings;
-use cbb_retrieval::check_unknown_type;
+use cbb_retrieval::{WATERMARK_TIMEOUT, check_unknown_type, repeat_until_watermark, start_export};
 use cbb_warning::{Warning, WarningKind};
 use indicatif::HumanBytes;
 
@@ -50,7 +50,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let mut destination = Destination::open(Some(&arguments.output))?;
     let progress = destination.start_progress("gathering evidence");
     let download = async |destination: &mut Destination| {
-        let mut response = cbb_retrieval::start_export(&client, &request).await?;
+        let mut response = repeat_until_watermark(WATERMARK_TIMEOUT, || start_export(&client, &request)).await?;
         let counts = ResultCounts::from_response(&response)?;
         let warnings = read_warnings(&response);
         check_unknown_type(&warnings, &arguments.output).map_err(|cause| BadInput::new(format!("--output {cause}")))?;

@@ -263,6 +263,17 @@ impl DecodedRobot {
         self.coverage.as_ref().is_some_and(|coverage| !coverage.missing.is_empty())
     }
 
+    /// Returns whether the robot is `not_sealed` although it has a sealed entry that is certainly after `window_end`.
+    /// A running robot then seals its closing watermark within about a second.
+    pub fn has_pending_watermark(&self, window_end: i64) -> bool {
+        let is_open = |coverage: &Coverage| coverage.missing.iter().any(|span| span.reason == crate::Reason::NotSealed);
+        let has_later_entry = |branch: &Branch| {
+            branch.class == StreamClass::Sealed
+                && branch.timeline.times.last().is_some_and(|time| time.interval.earliest > window_end)
+        };
+        self.coverage.as_ref().is_some_and(is_open) && self.branches.iter().any(has_later_entry)
+    }
+
     /// Returns the site's clock error bound with which the intervals were computed.
     pub fn get_clock_error_bound(&self) -> i64 {
         self.clock_error_bound_ns

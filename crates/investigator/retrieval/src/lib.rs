@@ -9,12 +9,14 @@ mod parts;
 mod plan;
 mod query;
 mod warnings;
+mod watermark;
 
 pub use export::{fetch_bundle, start_export};
 pub use output_file::{OutputFile, ProtectedFile};
 pub use plan::build_plan_request;
-pub use query::{QueryReply, fetch_answer, start_query};
+pub use query::{QueryReply, fetch_answer, start_query, start_query_after_watermark};
 pub use warnings::check_unknown_type;
+pub use watermark::{WATERMARK_TIMEOUT, repeat_until_watermark};
 
 fn create_error(endpoint: &str, cause: impl ToString) -> cbb_api::ApiError {
     cbb_api::ApiError::InvalidResponse { endpoint: endpoint.into(), cause: cause.to_string() }

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_api::parts::{FRAMES_MEDIA_TYPE, QUERY_PLAN_PATH, QueryPlanRequest};
@@ -13,8 +14,8 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use zstd::stream::raw::{Decoder, InBuffer, Operation, OutBuffer};
 
-use crate::create_error;
 use crate::plan::{build_plan_request, read_plan};
+use crate::{create_error, repeat_until_watermark};
 
 const DECOMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 
@@ -33,10 +34,20 @@ pub async fn start_query(
     selection: SelectionRequest,
     format: QueryFormat,
 ) -> Result<QueryReply, ApiError> {
+    start_query_after_watermark(client, selection, format, Duration::ZERO).await
+}
+
+/// Like [`start_query`], but repeats the request for up to `watermark_timeout` while a watermark is imminent.
+pub async fn start_query_after_watermark(
+    client: &Client,
+    selection: SelectionRequest,
+    format: QueryFormat,
+    watermark_timeout: Duration,
+) -> Result<QueryReply, ApiError> {
     let request = QueryPlanRequest { selection, format: Some(format) };
     let request = &build_plan_request(QUERY_PLAN_PATH, &request).with_accepted_encoding("zstd");
     let fetch = || async {
-        let response = client.send_request(request).await?;
+        let response = repeat_until_watermark(watermark_timeout, || client.send_request(request)).await?;
         let has_header = |name: &str, value: &str| response.headers().get(name).is_some_and(|actual| actual == value);
         if has_header("content-type", FRAMES_MEDIA_TYPE) {
             return Ok(QueryReply::Evaluated(evaluate_plan(client, response, false).await?.into()));

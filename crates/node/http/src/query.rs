@@ -14,7 +14,7 @@ use cbb_api::degradation::Degradation;
 use cbb_api::parts::PartList;
 use cbb_api::query::{
     ATTESTED_CAUSES_HEADER, BUNDLE_VERSION_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryFormat, QueryRequest,
-    QueryResponse, ResultCounts, SelectionRequest, UNKNOWN_TYPE_HEADER,
+    QueryResponse, ResultCounts, SelectionRequest, UNKNOWN_TYPE_HEADER, WATERMARK_IMMINENT_HEADER,
 };
 use cbb_api::warnings::encode_warnings;
 use cbb_api::window::WindowError;
@@ -84,7 +84,8 @@ fn count_summary(summary: &AnswerSummary) -> ResultCounts {
 
 /// Returns the response headers that describe `result`.
 pub(crate) fn describe_result(result: &QueryResult) -> impl IntoResponseParts + use<> {
-    (describe_answer(result.get_answer()), [("server-timing", result.get_server_timing().to_owned())])
+    let watermark = result.is_watermark_imminent().then_some([(WATERMARK_IMMINENT_HEADER, "true")]);
+    (describe_answer(result.get_answer()), watermark, [("server-timing", result.get_server_timing().to_owned())])
 }
 
 /// A node that failed to save what it lists may lack a link or a disk that another node has.

@@ -6,12 +6,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cbb_evidence::{Answer, AnswerSummary, EventId, EventWriter};
+use cbb_format::NANOSECONDS_PER_SECOND;
 use cbb_platform::{Platform, WorkClass};
 use futures::{StreamExt, stream};
 
 use crate::EventList;
 use crate::response::{Body, BodyLease, start_body};
 
+/// Exceeds a source's default timeout, after which a robot declares a loss and advances its watermark.
+const MAX_WATERMARK_DELAY_NS: i64 = 3 * NANOSECONDS_PER_SECOND;
 /// The most encoding jobs of one response that run or wait to be sent.
 const MAX_CONCURRENT_JOBS: usize = 16;
 /// One job encodes events of about this many bytes before Base64. Its output then stays in the cache until it is sent.
@@ -98,6 +101,14 @@ impl QueryResult {
     /// Returns the answer.
     pub fn get_answer(&self) -> &Answer {
         (*self.charged).as_ref()
+    }
+
+    /// Returns whether the window has just ended, and a `not_sealed` robot is about to seal its closing watermark.
+    pub fn is_watermark_imminent(&self) -> bool {
+        let (answer, now) = (self.get_answer(), self.platform.clock.get_wall_time());
+        let window_end = answer.get_header().selection.to;
+        now.saturating_sub(window_end) < MAX_WATERMARK_DELAY_NS
+            && answer.get_robots().iter().any(|robot| robot.has_pending_watermark(window_end))
     }
 
     /// Starts streaming what `encode` produces from the answer.

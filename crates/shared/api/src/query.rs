@@ -64,6 +64,9 @@ impl std::fmt::Display for ResultCounts {
 /// Response header of a query or an export: the first requested type that no stored event has, in base64.
 pub const UNKNOWN_TYPE_HEADER: &str = "cbb-unknown-type";
 
+/// Response header of a query or an export: a `not_sealed` robot will probably be covered within about a second.
+pub const WATERMARK_IMMINENT_HEADER: &str = "cbb-watermark-imminent";
+
 /// Response header of a bundle: the number of resolved citations whose target it leaves out.
 pub const ATTESTED_CAUSES_HEADER: &str = "cbb-attested-cause-count";
 

@@ -14,7 +14,7 @@ use cbb_evidence::Answer;
 use cbb_http::query::count_result;
 use cbb_http::query_encoding::encode_answer;
 use cbb_platform::Platform;
-use cbb_retrieval::QueryReply;
+use cbb_retrieval::{QueryReply, WATERMARK_TIMEOUT, start_query_after_watermark};
 use cbb_warning::Warning;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -108,7 +108,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         None => {
             let (selection, client) = (arguments.selection.to_request()?, context.create_client()?);
             let download = async |destination: &mut _| {
-                write(cbb_retrieval::start_query(&client, selection.clone(), format).await?, destination).await
+                let reply = start_query_after_watermark(&client, selection.clone(), format, WATERMARK_TIMEOUT).await?;
+                write(reply, destination).await
             };
             destination.write_with_failover(&client, download).await?
         }

@@ -21,6 +21,18 @@ async fn record_ticks(robot: &Robot, duration: Duration) {
     }
 }
 
+/// Returns a source that holds back the robot's watermark until the test advances its own.
+fn describe_camera() -> Registration {
+    let description = SourceDescription {
+        name: "camera".into(),
+        timeout_ms: 60_000,
+        time_basis: SourceTimeBasis::Call,
+        guarantee: SourceGuarantee::Complete,
+        ..SourceDescription::default()
+    };
+    Registration { description, role: SourceRole::Relay, session: None }
+}
+
 /// Asserts that each route gives `expected_reasons` for `window`, names the camera, and calls only coverage final.
 async fn assert_coverage(cluster: &TestCluster, window: &str, expected_reasons: &[&str]) {
     let expected_final = if expected_reasons.is_empty() { json!({"cart": true}) } else { json!({}) };
@@ -44,15 +56,7 @@ async fn robot_is_covered_once_its_slowest_source_has_passed_the_window() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
     let robot = OfflineRobot::open(Platform::system(), &cluster.get_path("cart")).unwrap().start(Arc::new(()));
     robot.wait_for_anchor().await;
-    let description = SourceDescription {
-        name: "camera".into(),
-        timeout_ms: 60_000,
-        time_basis: SourceTimeBasis::Call,
-        guarantee: SourceGuarantee::Complete,
-        ..SourceDescription::default()
-    };
-    let registration = Registration { description, role: SourceRole::Relay, session: None };
-    let camera = robot.register_source(registration, robot.get_monotonic_time()).unwrap();
+    let camera = robot.register_source(describe_camera(), robot.get_monotonic_time()).unwrap();
     robot.record(&Event { event_type: "undock", zone: Some("dock"), ..Event::default() }).unwrap();
     // An index block holds about three seconds, and one with the dock would have the robot read in full.
     record_ticks(&robot, Duration::from_secs(5)).await;
@@ -88,4 +92,36 @@ async fn robot_is_covered_once_its_slowest_source_has_passed_the_window() {
     );
     assert_eq!(answer["incomplete"][0]["sources"], json!(["camera"]));
     assert_eq!(answer["findings"][0]["kind"], "watermark_violation");
+}
+
+#[tokio::test]
+async fn query_and_export_ask_again_only_while_a_watermark_is_imminent() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let robot = OfflineRobot::open(Platform::system(), &cluster.get_path("cart")).unwrap().start(Arc::new(()));
+    robot.wait_for_anchor().await;
+    let camera = robot.register_source(describe_camera(), robot.get_monotonic_time()).unwrap();
+    let start = Timestamp::now();
+    // Each request has an audit entry with its window.
+    let count_requests = async |command: &str, end: Timestamp| {
+        cluster.run(&format!("{command} --site plant --from {start} --to {end}")).await.assert_success();
+        let audit = cluster.run("audit --format json --limit 1000").await.parse_json();
+        let has_window = |entry: &&serde_json::Value| entry.to_string().contains(&end.to_string());
+        audit["entries"].as_array().unwrap().iter().filter(has_window).count()
+    };
+    for command in ["query", "export --output incident.cbb"] {
+        let is_repeated = async || {
+            camera.advance_watermark(robot.get_monotonic_time());
+            record_ticks(&robot, Duration::from_millis(100)).await;
+            let end = Timestamp::now();
+            record_ticks(&robot, Duration::from_millis(500)).await;
+            (count_requests(command, end).await > 1).then_some(())
+        };
+        wait_until("the command repeats its request", is_repeated).await;
+
+        let old_end = Timestamp::now();
+        record_ticks(&robot, Duration::from_secs(4)).await;
+        assert_eq!(count_requests(command, old_end).await, 1, "{command} of an old window");
+        let future_end = Timestamp::now() + Duration::from_secs(3600);
+        assert_eq!(count_requests(command, future_end).await, 1, "{command} of a window without a later entry");
+    }
 }
