@@ -3,13 +3,17 @@
 //! A backend can only confirm a signature. Whatever it leaves undecided goes to
 //! [`PublicKey::verify`], so every rejection comes from that one implementation of ZIP-215.
 
+mod combination;
 #[cfg(target_arch = "x86_64")]
 mod lanes;
 
+use curve25519_dalek::Scalar;
+use sha2::{Digest, Sha512};
+
 use crate::{PublicKey, Signature};
 
-/// Signatures in one random linear combination. A bad one costs this many single checks.
-const COMBINATION_SIZE: usize = 32;
+/// The most public keys that a backend caches.
+const MAX_CACHED_KEYS: usize = 32_768;
 
 /// One input of [`verify_batch`].
 #[derive(Debug, Clone, Copy)]
@@ -17,6 +21,14 @@ pub struct SignedMessage<'a> {
     pub public_key: PublicKey,
     pub message: &'a [u8],
     pub signature: Signature,
+}
+
+impl SignedMessage<'_> {
+    /// Returns `k` of RFC 8032: the hash of the encoded commitment, the encoded key and the message.
+    fn compute_challenge(&self) -> Scalar {
+        let hasher = Sha512::new().chain_update(&self.signature.0[..32]).chain_update(self.public_key.0);
+        Scalar::from_bytes_mod_order_wide(&hasher.chain_update(self.message).finalize().into())
+    }
 }
 
 /// Returns, for each item, the result of [`PublicKey::verify`].
@@ -62,26 +74,13 @@ impl SignatureBackend {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `list_supported` creates this variant only after it detects the features.
             Implementation::Avx512Ifma => unsafe { lanes::confirm_signatures(items) },
-            Implementation::LinearCombination => items
-                .chunks(COMBINATION_SIZE)
-                .flat_map(|group| std::iter::repeat_n(confirm_combination(group), group.len()))
-                .collect(),
+            Implementation::LinearCombination => combination::confirm_signatures(items),
         };
         for (is_valid, item) in results.iter_mut().zip(items) {
             *is_valid = *is_valid || item.public_key.verify(item.message, &item.signature);
         }
         results
     }
-}
-
-/// Whether a random linear combination shows all of `items` to be valid.
-/// Its coefficients must be secret, so they do not come from the simulated generator.
-fn confirm_combination(items: &[SignedMessage<'_>]) -> bool {
-    let mut verifier = ed25519_zebra::batch::Verifier::new();
-    for item in items {
-        verifier.queue((item.public_key.0.into(), item.signature.0.into(), item.message));
-    }
-    verifier.verify(rand_core::OsRng).is_ok()
 }
 
 #[cfg(test)]

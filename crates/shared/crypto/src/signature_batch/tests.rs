@@ -28,7 +28,7 @@ fn compare_backends(cases: &[Case]) -> usize {
     let items = borrow_cases(cases);
     let expected: Vec<bool> = items.iter().map(|item| item.public_key.verify(item.message, &item.signature)).collect();
     for backend in SignatureBackend::list_supported() {
-        for batch_size in [3, 8, 61] {
+        for batch_size in [3, 8, 61, 600] {
             let actual: Vec<bool> = items.chunks(batch_size).flat_map(|batch| backend.verify_batch(batch)).collect();
             assert_eq!(actual, expected, "{backend:?}, batch_size={batch_size}");
         }
@@ -53,6 +53,36 @@ fn lanes_confirm_every_honest_signature_without_the_fallback() {
         let confirmed = unsafe { lanes::confirm_signatures(&borrow_cases(&cases)) };
         assert_eq!(confirmed, vec![true; cases.len()]);
     }
+}
+
+/// The fallback would also hide a combination that never holds. The cases repeat 700 keys, or 1 key.
+#[test]
+fn combination_confirms_every_honest_signature_without_the_fallback() {
+    for key_step in [1, 350, 700] {
+        let cases: Vec<Case> = (0..1100).map(|index| build_valid_case(index * key_step)).collect();
+        assert_eq!(combination::confirm_signatures(&borrow_cases(&cases)), vec![true; cases.len()]);
+    }
+}
+
+#[test]
+fn bad_signature_leaves_only_its_group_of_a_combination_undecided() {
+    let mut cases: Vec<Case> = (0..256).map(build_valid_case).collect();
+    cases[100].1.push(0);
+    let is_confirmed = combination::confirm_signatures(&borrow_cases(&cases));
+    assert!(!is_confirmed[100]);
+    assert_eq!(is_confirmed.iter().filter(|is_confirmed| !**is_confirmed).count(), 16);
+}
+
+/// An unweighted sum would accept the pair.
+#[test]
+fn rejects_two_signatures_whose_errors_cancel() {
+    let shift_response = |index, offset: Scalar| {
+        let (public_key, message, signature) = build_valid_case(index);
+        let [commitment, response]: [[u8; 32]; 2] = bytemuck::cast(signature.0);
+        let response = Scalar::from_bytes_mod_order(response) + offset;
+        (public_key, message, Signature(bytemuck::cast([commitment, response.to_bytes()])))
+    };
+    assert_eq!(compare_backends(&[shift_response(1, Scalar::ONE), shift_response(2, -Scalar::ONE)]), 0);
 }
 
 #[test]

@@ -17,9 +17,8 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use quick_cache::sync::Cache;
-use sha2::{Digest, Sha512};
 
-use super::SignedMessage;
+use super::{MAX_CACHED_KEYS, SignedMessage};
 use crate::PublicKey;
 use field::LANE_COUNT;
 use point::{Point, TableEntry};
@@ -30,11 +29,9 @@ const KEY_MULTIPLE_COUNT: usize = 8;
 /// Multiples per part for the base point: signed 8-bit digits, 64 KiB.
 const BASE_MULTIPLE_COUNT: usize = 128;
 
-/// The most key tables that a process keeps, 128 MiB in all.
-const MAX_CACHED_KEYS: usize = 32_768;
-
 type Table = Arc<[TableEntry]>;
 
+/// The tables of public keys, 128 MiB in all.
 static KEY_TABLES: LazyLock<Cache<PublicKey, Table>> = LazyLock::new(|| Cache::new(MAX_CACHED_KEYS));
 
 /// Whether this processor has the instructions that the module needs.
@@ -59,7 +56,7 @@ pub fn confirm_signatures(items: &[SignedMessage<'_>]) -> Vec<bool> {
         let mut key_digits = [[0; 64]; LANE_COUNT];
         let mut base_digits = [[0; 32]; LANE_COUNT];
         for (lane, (item, key_table)) in group.iter().zip(group_tables).enumerate() {
-            let [commitment, response]: [[u8; 32]; 2] = bytemuck::cast(item.signature.0);
+            let [_, response]: [[u8; 32]; 2] = bytemuck::cast(item.signature.0);
             let inputs = key_table.as_ref().zip(Scalar::from_canonical_bytes(response).into_option());
             is_well_formed.push(inputs.is_some());
             let Some((key_table, response)) = inputs else {
@@ -67,13 +64,8 @@ pub fn confirm_signatures(items: &[SignedMessage<'_>]) -> Vec<bool> {
             };
             // Thousands of tables do not fit the cache. They load while the challenge is hashed.
             key_table.iter().for_each(|entry| entry.prefetch());
-            let challenge = Sha512::new()
-                .chain_update(commitment)
-                .chain_update(item.public_key.0)
-                .chain_update(item.message)
-                .finalize();
             lane_tables[lane] = key_table;
-            key_digits[lane] = recode_scalar(&Scalar::from_bytes_mod_order_wide(&challenge.into())).map(|digit| -digit);
+            key_digits[lane] = recode_scalar(&item.compute_challenge()).map(|digit| -digit);
             base_digits[lane] = recode_scalar(&response);
         }
         commitments.push(compute_commitments(lane_tables, &key_digits, base_table, &base_digits));

@@ -1,0 +1,31 @@
+# Signatures and AES-GCM on processors without AVX-512
+
+## Problem
+
+In a profile of `steady.toml` on a Zen 3, signatures took 2,160 of 10,250 ns an event, and AES-GCM took 540.
+Both changes below apply only to processors without AVX-512. With it, the product runs the same code as before.
+
+**Method.** The old and the new code alternated in one process, on a loaded AMD EPYC of family 26, which has AVX-512. The benchmark selected the
+portable signature backend, and `OPENSSL_ia32cap` hid AVX-512 from aws-lc. Neither change was timed in a cluster or on a processor that lacks AVX-512.
+
+## Signatures
+
+`ed25519-zebra` decompressed each key in each combination of 32, and called `getrandom` for each signature. The new combination caches
+32,768 decompressed keys, draws all weights at once, and has up to 512 signatures. Every rejection still comes from the single check.
+
+| µs per signature, minimum and median of 41 | Before | After |
+|---|---|---|
+| 1 a batch | 52.1; 77.3 | 48.2; 69.6 |
+| 32 a batch, distinct keys | 22.4; 35.4 | 17.4; 29.9 |
+| 64 | 21.4; 24.2 | 17.4; 18.9 |
+| 128 | 23.1; 28.7 | 15.9; 21.0 |
+| 256 | 21.2; 22.7 | 13.8; 14.7 |
+| 256 of one key, as in a bundle | 10.8; 11.7 | 9.0; 9.8 |
+| 64, one invalid | 43.4; 64.5 | 40.9; 63.7 |
+| 64, all invalid | 63.7; 88.5 | 72.2; 98.9 |
+
+With one combination for a batch, one bad seal would cause a single check of the whole batch. So a failed combination is repeated in
+groups of 16, with the points that are already decompressed. That makes a batch of only bad signatures 13% slower than before.
+
+The first two measurements showed no gain at 64 a batch. That disappeared with higher trim and mmap thresholds for glibc's allocator, which the table uses.
+The `cbb` binary has jemalloc.
