@@ -29,3 +29,17 @@ groups of 16, with the points that are already decompressed. That makes a batch 
 
 The first two measurements showed no gain at 64 a batch. That disappeared with higher trim and mmap thresholds for glibc's allocator, which the table uses.
 The `cbb` binary has jemalloc.
+
+## AES-GCM
+
+aws-lc uses the VAES instructions only together with AVX-512. ring uses them with AVX2, and never uses AVX-512.
+
+| ns per record, mean of sealing and opening, minimum of 101 | aws-lc | aws-lc without AVX-512 | ring |
+|---|---|---|---|
+| 60 B, an acknowledgement | 100 | 136 | 108 |
+| 3,200 B, a live segment | 336 | 684 | 380 |
+| 16 KiB, replication | 824 | 3,176 | 1,664 |
+
+The first plan was to replace aws-lc by ring. That would have doubled the cost of replication's records on a processor with AVX-512.
+So a connection uses ring only on x86-64 with VAES and without AVX-512, such as Zen 3. The handshake stays with aws-lc. The cost is a second
+cryptographic library in the x86-64 binary. Remove ring when aws-lc has a VAES kernel for AVX2.

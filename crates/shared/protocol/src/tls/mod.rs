@@ -1,5 +1,6 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250). No certificate and no clock is involved.
 
+mod aes_gcm;
 mod handshake;
 mod record;
 mod stream;

@@ -2,12 +2,12 @@
 
 use std::io;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use rustls::crypto::cipher::Iv;
+use rustls::crypto::cipher::{Iv, NONCE_LEN, Nonce};
 use rustls::{ConnectionTrafficSecrets, ContentType, Error, InvalidMessage};
 
+use super::aes_gcm::{AesGcmKey, TAG_BYTES};
+
 pub(super) const HEADER_BYTES: usize = 5;
-pub(super) const TAG_BYTES: usize = 16;
 pub(super) const MAX_CONTENT_BYTES: usize = 16 << 10;
 /// The header, the content type and the tag.
 pub(super) const OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + TAG_BYTES;
@@ -27,7 +27,7 @@ pub(super) fn parse_record_length(header: &[u8; HEADER_BYTES]) -> io::Result<usi
 
 /// The key of one direction of a connection.
 pub(super) struct RecordCipher {
-    key: LessSafeKey,
+    key: AesGcmKey,
     iv: Iv,
     /// The number of records that `key` has protected.
     pub record_count: u64,
@@ -38,13 +38,12 @@ impl RecordCipher {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             unreachable!("the provider has only this cipher suite")
         };
-        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("the key has the suite's length");
-        Self { key: LessSafeKey::new(key), iv, record_count }
+        Self { key: AesGcmKey::new(key.as_ref()), iv, record_count }
     }
 
-    fn take_nonce(&mut self) -> Nonce {
+    fn take_nonce(&mut self) -> [u8; NONCE_LEN] {
         self.record_count += 1;
-        Nonce::assume_unique_for_key(rustls::crypto::cipher::Nonce::new(&self.iv, self.record_count - 1).0)
+        Nonce::new(&self.iv, self.record_count - 1).0
     }
 
     /// Appends a record to `output`. `append_content` appends at most [`MAX_CONTENT_BYTES`].
@@ -61,16 +60,16 @@ impl RecordCipher {
         let (header, body) = output[start..].split_at_mut(HEADER_BYTES);
         header[3..].copy_from_slice(&((body.len() + TAG_BYTES) as u16).to_be_bytes());
         let nonce = self.take_nonce();
-        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), body);
-        output.extend_from_slice(tag.expect("a record is below the cipher's size limit").as_ref());
+        let tag = self.key.seal_in_place(nonce, header, body);
+        output.extend_from_slice(&tag);
     }
 
     /// Authenticates and decrypts `record` in place. Returns the type and length of its content,
     /// which follows the header.
     pub fn open_record(&mut self, record: &mut [u8]) -> io::Result<(ContentType, usize)> {
         let ((header, body), nonce) = (record.split_at_mut(HEADER_BYTES), self.take_nonce());
-        let plaintext = self.key.open_in_place(nonce, Aad::from(header), body);
-        let plaintext = plaintext.map_err(|_| create_protocol_error(Error::DecryptError))?;
+        let plaintext = self.key.open_in_place(nonce, header, body);
+        let plaintext = plaintext.ok_or_else(|| create_protocol_error(Error::DecryptError))?;
         let length = plaintext.iter().rposition(|byte| *byte != 0);
         let length = length.ok_or_else(|| create_protocol_error(InvalidMessage::InvalidContentType))?;
         Ok((plaintext[length].into(), length))
