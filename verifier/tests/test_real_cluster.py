@@ -124,7 +124,10 @@ def test_agrees_with_cbb_on_losses_and_utm_poses(demo_directory: Path, tmp_path:
         {"command": "report_dropped_events", "event_count": 1, "age_ms": 500},
     ]
     command = ["cbb", "agent", "--stdio", "--robot-dir", tmp_path / "r"]
-    subprocess.run(command, input="\n".join(map(json.dumps, requests)), text=True, check=True)
+    # In a pipe, a line that waits over 0.5 s for the agent's start would be another overflow.
+    (tmp_path / "requests").write_text("\n".join(map(json.dumps, requests)))
+    with (tmp_path / "requests").open() as stdin:
+        subprocess.run(command, stdin=stdin, check=True)
     window = ("--from", start, "--to", datetime.now(UTC).isoformat())
     area = ("--site", "field", "--near", "500000,5400001,2")
     run_cbb("export", *config, *window, *area, "--include-system", "--output", bundle)

@@ -58,6 +58,12 @@ class Agent:
         executor = ThreadPoolExecutor(1)
         self._reader = executor.submit(self._read_output)
         executor.shutdown(wait=False)
+        # An event that waits over 0.5 s for the agent's start makes that span incomplete.
+        self.send_command("get_status")
+        problem = f"agent {self._name} has neither answered nor exited"
+        wait_until_resolved(
+            lambda: problem if self._unanswered and not self._reader.done() else None
+        )
 
     def send_event(self, event: Event, line: str) -> None:
         self._unanswered.append((time.time_ns(), event))

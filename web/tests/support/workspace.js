@@ -2,7 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { closeSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -26,13 +26,20 @@ export class Workspace {
    * @param {string} [input]
    */
   runCommand(commandArguments, input = "") {
-    return execFileSync("cbb", commandArguments, {
-      ...this.#options,
-      input,
-      encoding: "utf8",
-      stdio: "pipe",
-      timeout: 600_000,
-    });
+    // In a socket, a line would wait for the start of an agent, which declares a wait above 0.5 s as an `overflow`.
+    const path = this.getPath("stdin.txt");
+    writeFileSync(path, input);
+    const descriptor = openSync(path, "r");
+    try {
+      return execFileSync("cbb", commandArguments, {
+        ...this.#options,
+        encoding: "utf8",
+        stdio: [descriptor, "pipe", "pipe"],
+        timeout: 600_000,
+      });
+    } finally {
+      closeSync(descriptor);
+    }
   }
 
   /** @param {string[]} commandArguments */
