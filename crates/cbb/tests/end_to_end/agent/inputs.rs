@@ -669,7 +669,8 @@ async fn names_a_client_that_reads_no_response_and_records_its_events_once_it_do
             "registered" => json!({"command": "register_source", "name": "logger", "session": "a"}),
             _ => json!({"type": "start", "source": "logger"}),
         };
-        writeln!(&stream, "{first_request}").unwrap();
+        // `writeln!` would write in pieces, and a partial first line gives the stream the name of its process.
+        (&stream).write_all(format!("{first_request}\n").as_bytes()).unwrap();
         (&stream).write_all("{\"type\":\"stop\"}\n".repeat(EVENT_COUNT).as_bytes()).unwrap();
         let time = Timestamp::now();
         assert_eq!(wait_for_settled_answer(&cluster, time).await["incomplete"][0]["sources"], json!(["logger"]));

@@ -105,11 +105,15 @@ async fn frozen_producer_stays_a_source_while_it_has_a_backlog() {
         machine.run_for(18 * SECOND, &mut []).await;
         assert_eq!(machine.measure_coverage(&mut []).await == Coverage::Covered, !is_queued);
         // The first event lies in the declared span. The second one is from after the producer can have become dormant.
+        assert_eq!(machine.get_coverage(machine.get_time() - 20_000_000_000), Coverage::Lost("planner".into()));
         execute_request(&machine, &mut executor, json!({"type": "brake", "age_ms": 20_000})).await;
         machine.run_for(SECOND, &mut []).await;
         assert!(list_violating_sources(&machine).is_empty());
+        let event_time = machine.get_time() - 10_000_000_000;
+        assert_eq!(machine.get_coverage(event_time) == Coverage::Covered, !is_queued);
         execute_request(&machine, &mut executor, json!({"type": "brake", "age_ms": 10_000})).await;
         machine.run_for(SECOND, &mut []).await;
+        assert!(is_declared(&machine, event_time));
         assert_eq!(list_violating_sources(&machine).is_empty(), is_queued);
     }
 }
@@ -229,7 +233,7 @@ async fn backlog_of_a_frozen_producer_leaves_later_coverage_final() {
         }
         machine.run_for(2 * SECOND, &mut [&mut client]).await;
         assert_eq!((is_declared(&machine, time), list_violating_sources(&machine)), (false, vec![]));
-        assert_ne!(machine.get_coverage(event_time), Coverage::Covered);
+        assert!(is_declared(&machine, event_time));
         assert_eq!(machine.get_robot().get_status().refused_event_count, u64::from(is_crash));
 
         // The event has no lower bound, because no loss of its boot names a source or the last loss names none.
