@@ -5,7 +5,7 @@ of an agent. Two lacked a robot in `elsewhere`, because no location is trusted a
 
 **Cause.** The tests wrote their lines into a pipe right after the spawn. The agent can only tell that such a line is younger than the pipe, and declares a wait above 0.5 s. That answer is true.
 
-**Wrong guess.** That the agent stamps stdin only after it has opened the spool, or has become slower. It samples stdin first, and the time goes into starting the process.
+**Wrong guess.** That the agent stamps stdin only after it has opened the spool, or has become slower. It samples stdin first.
 With `printf | cbb agent --stdio` on one core beside 40 busy loops, 10 of 36 runs had the span at commit e5f1f1b5, and 5 of 36 now. Beside 80 loops, every run of both had it.
 
 | Option | Outcome |
