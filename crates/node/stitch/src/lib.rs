@@ -5,6 +5,7 @@
 //! Once the target's primary has examined the cited entries, the two digests are compared there,
 //! in sorted runs. Only a difference costs the decoding of a segment.
 
+mod checker;
 mod clock;
 mod digest_cache;
 mod digest_file;

@@ -7,19 +7,18 @@ use serde::{Deserialize, Serialize};
 use crate::pending::Arrival;
 use crate::progress::Checkpoint;
 
-/// Asks which entries of each stream have been examined.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ListArrivals(pub(crate) Vec<StreamKey>);
-
-impl Rpc for ListArrivals {
-    const METHOD: &'static str = "stitch.list_arrivals";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
-    type Response = Vec<Arrival>;
+/// One citation of an entry of a known stream.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct CitedEntry {
+    pub(crate) sequence: u64,
+    pub(crate) boot: u32,
+    pub(crate) digest: u32,
 }
 
-/// Asks for the comparison of cited digests, each with its target's sequence, in ascending order.
+/// Asks which entries of each stream have been examined, and for the comparison of its cited entries, which are in
+/// ascending order. A stream can have no cited entries.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct CompareDigests(pub(crate) Vec<(StreamKey, Vec<(u64, u32)>)>);
+pub(crate) struct CheckCitations(pub(crate) Vec<(StreamKey, Vec<CitedEntry>)>);
 
 /// The outcome for one cited digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,15 +28,15 @@ pub(crate) enum Comparison {
     Expired,
     /// No held entry at that sequence has the digest.
     Different,
-    /// The store could not be read.
+    /// The entry has not been examined, or the store could not be read.
     Unknown,
 }
 
-impl Rpc for CompareDigests {
-    const METHOD: &'static str = "stitch.compare_digests";
+impl Rpc for CheckCitations {
+    const METHOD: &'static str = "stitch.check_citations";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
-    /// One element per digest, in the order of the request.
-    type Response = Vec<Comparison>;
+    /// One element per stream, with one comparison per cited entry, in the order of the request.
+    type Response = Vec<(Arrival, Vec<Comparison>)>;
 }
 
 /// Asks why `token` does not match an entry of the sealed `stream`.

@@ -18,6 +18,10 @@ const ROW_BYTES: usize = 36;
 /// The most rows of one chunk, which is read as a whole. While a target uploads, each round reads
 /// and rewrites the chunks that straddle its progress, so they are small.
 const MAX_CHUNK_ROWS: usize = 256;
+/// The budget of a new row. A live target is examined within about one round of the entry that cites it.
+pub(crate) const SPECULATION_BUDGET: u8 = 3;
+/// A target with more buffered rows is probably offline or uploading, so its rows are not sent speculatively.
+const MAX_SPECULATIVE_QUEUE_ROWS: usize = 1024;
 /// A file is rewritten when fewer than one in this many of its rows are still pending.
 const COMPACTION_RATIO: u64 = 4;
 
@@ -40,6 +44,8 @@ pub(crate) struct Row {
     pub(crate) source_index: u32,
     pub(crate) target_boot: u32,
     pub(crate) token_digest: u32,
+    /// How many more times the row is sent before its target is known to have arrived. A spilled row has 0.
+    pub(crate) speculation_budget: u8,
 }
 
 impl Row {
@@ -60,6 +66,7 @@ impl Row {
             source_index: bytes.get_u32_le(),
             target_boot: bytes.get_u32_le(),
             token_digest: bytes.get_u32_le(),
+            speculation_budget: 0,
         }
     }
 }
@@ -73,6 +80,11 @@ pub(crate) struct Arrival {
 }
 
 impl Arrival {
+    /// Whether a citation of `sequence` in `boot` can be decided.
+    pub(crate) fn can_decide_entry(&self, sequence: u64, boot: u32) -> bool {
+        self.can_decide(Bounds { sequences: SequenceRange::new(sequence, sequence), min_boot: boot })
+    }
+
     /// Whether some citation within `bounds` can be decided: its target is held, or lies beyond
     /// the head and belongs to an earlier boot than the head.
     fn can_decide(&self, bounds: Bounds) -> bool {
@@ -168,6 +180,23 @@ impl PendingCitations {
         self.buffered_row_count += rows.len();
     }
 
+    /// Removes and returns the recent rows of `target`, whose cited entries have probably arrived, and lowers their budgets.
+    pub(crate) fn take_speculative_rows(&mut self, target: Target) -> Vec<Row> {
+        let is_short = |queue: &&mut Queue| queue.chunks.is_empty() && queue.rows.len() <= MAX_SPECULATIVE_QUEUE_ROWS;
+        let Some(queue) = self.queues.get_mut(&target).filter(is_short) else {
+            return Vec::new();
+        };
+        let mut rows: Vec<Row> = queue.rows.extract_if(.., |row| row.speculation_budget > 0).collect();
+        rows.iter_mut().for_each(|row| row.speculation_budget -= 1);
+        self.buffered_row_count -= rows.len();
+        if queue.rows.is_empty() {
+            self.queues.remove(&target);
+        } else if !rows.is_empty() {
+            queue.checked_count = 0;
+        }
+        rows
+    }
+
     /// Removes and returns rows of `target` that `arrival` decides: all buffered ones, and those
     /// of further chunks until there are `limit`. The second value says whether more may remain.
     pub(crate) fn take_decidable_rows(
@@ -196,7 +225,7 @@ impl PendingCitations {
             chunks.into_iter().try_for_each(|chunk| self.load_chunk(target, &chunk))?;
         }
         let queue = self.queues.entry(target).or_default();
-        let is_decidable = |row: &mut Row| arrival.can_decide(Bounds::EMPTY.including(row));
+        let is_decidable = |row: &mut Row| arrival.can_decide_entry(row.target_sequence, row.target_boot);
         let rows: Vec<Row> = queue.rows.extract_if(queue.checked_count.., is_decidable).collect();
         queue.checked_count = queue.rows.len();
         queue.rows.shrink_to(queue.rows.len() * 2);
@@ -319,7 +348,15 @@ mod tests {
     }
 
     fn create_row(chain_prefix: u64, target_sequence: u64) -> Row {
-        Row { chain_prefix, target_sequence, source_sequence: 7, source_index: 3, target_boot: 1, token_digest: 9 }
+        Row {
+            chain_prefix,
+            target_sequence,
+            source_sequence: 7,
+            source_index: 3,
+            target_boot: 1,
+            token_digest: 9,
+            speculation_budget: 0,
+        }
     }
 
     fn take_all(pending: &mut PendingCitations, target: Target, held: (u64, u64), head_boot: u32) -> Vec<Row> {
@@ -356,6 +393,30 @@ mod tests {
             assert_eq!(take_all(&mut pending, Target::Chain(chain), (0, 20_000), 1), list_rows(4000..10_000));
         }
         assert_eq!((pending.count_rows(), pending.files.len(), pending.queues.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn sends_row_speculatively_until_its_budget_is_spent_and_then_on_arrival() {
+        let (mut pending, target) = (create_pending(), Target::Chain(1));
+        pending.insert_rows(target, &[Row { speculation_budget: SPECULATION_BUDGET, ..create_row(1, 50) }]);
+        for _ in 0..SPECULATION_BUDGET {
+            let rows = pending.take_speculative_rows(target);
+            assert_eq!((rows.len(), pending.count_rows()), (1, 0));
+            pending.insert_rows(target, &rows);
+            assert_eq!(take_all(&mut pending, target, (0, 10), 1), []);
+        }
+        assert_eq!(pending.take_speculative_rows(target), []);
+        assert_eq!(take_all(&mut pending, target, (0, 50), 1), [create_row(1, 50)]);
+    }
+
+    #[test]
+    fn finds_decidable_row_that_follows_a_speculative_one() {
+        let (mut pending, target) = (create_pending(), Target::Chain(1));
+        pending.insert_rows(target, &[Row { speculation_budget: 1, ..create_row(1, 50) }, create_row(1, 60)]);
+        assert_eq!(take_all(&mut pending, target, (0, 10), 1), []);
+        pending.insert_rows(target, &[create_row(1, 5)]);
+        assert_eq!(pending.take_speculative_rows(target), [create_row(1, 50)]);
+        assert_eq!(take_all(&mut pending, target, (0, 10), 1), [create_row(1, 5)]);
     }
 
     #[test]

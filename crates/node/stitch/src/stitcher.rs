@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::digest_file::DigestFile;
-use crate::messages::{CompareDigests, ExchangeCheckpoints, InspectTarget, ListArrivals};
+use crate::messages::{CheckCitations, ExchangeCheckpoints, InspectTarget};
 use crate::progress::{Checkpoint, Progress};
 use crate::worker::run_worker;
 
@@ -174,11 +174,9 @@ impl Stitcher {
 
 fn register_handlers(shared: &Arc<Shared>) {
     let this = shared.clone();
-    shared.mesh.register(move |_, request: ListArrivals| std::future::ready(this.list_arrivals(&request)));
-    let this = shared.clone();
-    shared.mesh.register(move |_, request: CompareDigests| {
+    shared.mesh.register(move |_, request: CheckCitations| {
         let this = this.clone();
-        async move { this.compare_digests(request).await }
+        async move { this.check_citations(request).await }
     });
     let this = shared.clone();
     shared.mesh.register(move |_, InspectTarget { stream, token }| {

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::StitchError;
 use crate::digest_file::DigestFile;
-use crate::messages::{CompareDigests, Comparison, Inspection, ListArrivals};
+use crate::messages::{CheckCitations, CitedEntry, Comparison, Inspection};
 use crate::pending::Arrival;
 use crate::stitcher::Shared;
 
@@ -18,18 +18,42 @@ pub(crate) const METADATA_PAGE_BYTES: usize = 256 << 10;
 /// Targets closer than this are read together, since they probably share a block.
 const COALESCED_GAP_ENTRIES: u64 = 1024;
 
+/// Cited digests by stream, each with its target's sequence, in ascending order.
+type CitedDigests = Vec<(StreamKey, Vec<(u64, u32)>)>;
+
 /// Whether `record` stands for entries that retention has deleted.
 pub(crate) fn is_tombstone(record: &RecordMetadata) -> bool {
     record.summary.flags.intersects(cbb_format::SummaryFlags::EXPIRED)
 }
 
 impl Shared {
-    pub(crate) fn list_arrivals(&self, request: &ListArrivals) -> Vec<Arrival> {
-        let progress = self.progress.lock();
-        let get_arrival = |stream| {
-            progress.get(stream).map(|source| Arrival { held: source.examined.clone(), head_boot: source.head_boot })
+    /// Compares the cited entries that have arrived. The comparison of each other one is `Unknown`.
+    pub(crate) async fn check_citations(&self, request: CheckCitations) -> Vec<(Arrival, Vec<Comparison>)> {
+        let arrivals: Vec<Arrival> = request.0.iter().map(|(stream, _)| self.get_arrival(stream)).collect();
+        let is_decidable = |arrival: &Arrival, entry: &CitedEntry| arrival.can_decide_entry(entry.sequence, entry.boot);
+        let list_digests = |((stream, cited), arrival): (&(StreamKey, Vec<CitedEntry>), &Arrival)| {
+            let decidable = cited.iter().filter(|entry| is_decidable(arrival, entry));
+            (*stream, decidable.map(|entry| (entry.sequence, entry.digest)).collect())
         };
-        request.0.iter().map(|stream| get_arrival(stream).unwrap_or_default()).collect()
+        let digests = request.0.iter().zip(&arrivals).map(list_digests).collect();
+        let mut comparisons = self.compare_digests(digests).await.into_iter();
+        let mut response = Vec::with_capacity(arrivals.len());
+        for ((_, cited), arrival) in request.0.iter().zip(arrivals) {
+            let take_comparison = |entry| match is_decidable(&arrival, entry) {
+                true => comparisons.next().expect("each decidable entry has a comparison"),
+                false => Comparison::Unknown,
+            };
+            let stream_comparisons = cited.iter().map(take_comparison).collect();
+            response.push((arrival, stream_comparisons));
+        }
+        response
+    }
+
+    fn get_arrival(&self, stream: &StreamKey) -> Arrival {
+        let progress = self.progress.lock();
+        let arrival =
+            progress.get(stream).map(|source| Arrival { held: source.examined.clone(), head_boot: source.head_boot });
+        arrival.unwrap_or_default()
     }
 
     /// Keeps the digests of `records`, which are uploaded backlog of `stream`, in the digest file.
@@ -68,19 +92,22 @@ impl Shared {
     }
 
     /// Returns, for each stream of `request`, the comparisons that the digest cache and file settle.
-    async fn confirm_recent_digests(&self, request: CompareDigests) -> (CompareDigests, Vec<Vec<Comparison>>) {
+    async fn confirm_recent_digests(&self, request: CitedDigests) -> (CitedDigests, Vec<Vec<Comparison>>) {
         let compare_with_cache = |(stream, cited): &(StreamKey, Vec<(u64, u32)>)| {
             let progress = self.progress.lock();
             let cache = progress.get(stream).map(|source| &source.digests);
             let is_cached = |&(sequence, digest): &(u64, u32)| cache.and_then(|it| it.get(sequence)) == Some(digest);
             cited.iter().map(|row| if is_cached(row) { Comparison::Equal } else { Comparison::Unknown }).collect()
         };
-        let mut comparisons: Vec<Vec<Comparison>> = request.0.iter().map(compare_with_cache).collect();
+        let mut comparisons: Vec<Vec<Comparison>> = request.iter().map(compare_with_cache).collect();
+        if comparisons.iter().flatten().all(|comparison| *comparison == Comparison::Equal) {
+            return (request, comparisons);
+        }
         let Some((file, _)) = self.digest_file.lock().await.clone() else {
             return (request, comparisons);
         };
         let compare_with_file = move || {
-            for ((stream, cited), comparisons) in request.0.iter().zip(&mut comparisons) {
+            for ((stream, cited), comparisons) in request.iter().zip(&mut comparisons) {
                 // The store answers for what cannot be read here.
                 let _ = file.confirm_digests(stream, cited, comparisons);
             }
@@ -89,9 +116,9 @@ impl Shared {
         self.platform.run_blocking(WorkClass::Reserved, compare_with_file).await
     }
 
-    pub(crate) async fn compare_digests(&self, request: CompareDigests) -> Vec<Comparison> {
+    async fn compare_digests(&self, request: CitedDigests) -> Vec<Comparison> {
         let (request, mut comparisons) = self.confirm_recent_digests(request).await;
-        for ((stream, cited), comparisons) in request.0.into_iter().zip(&mut comparisons) {
+        for ((stream, cited), comparisons) in request.into_iter().zip(&mut comparisons) {
             let misses: Vec<usize> =
                 (0..cited.len()).filter(|index| comparisons[*index] != Comparison::Equal).collect();
             let is_near =

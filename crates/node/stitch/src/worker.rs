@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::StitchError;
+use crate::checker::{Candidate, CitationChecker, CitedChain, Run};
 use crate::clock::ClockMonitor;
-use crate::messages::{CompareDigests, Comparison, ListArrivals};
-use crate::pending::{Arrival, PendingCitations, Row, Target};
+use crate::pending::{PendingCitations, Row, SPECULATION_BUDGET, Target};
 use crate::stitcher::{CALL_TIMEOUT, Shared, is_stitched};
 
 /// The pause after a round with little work.
@@ -29,6 +29,8 @@ const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// takes up to two rounds to report, one on each primary.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const ROUND_INTERVAL_PER_STREAM: Duration = Duration::from_millis(4);
+/// A round calls each cited primary, so rounds also become rarer as those are added: 20 calls a second for up to 40.
+const ROUND_INTERVAL_PER_PRIMARY: Duration = Duration::from_millis(50);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// The most entries of one stream that one round examines, so that old data cannot delay new data.
 const MAX_ENTRIES_PER_STREAM_AND_ROUND: u64 = 1 << 17;
@@ -38,19 +40,8 @@ const MIN_BACKLOG_RECORD_ENTRIES: u64 = 128;
 const DIGEST_FILE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The most citations that are queued or compared at once.
 const BATCH_ROWS: usize = 1 << 16;
-/// The most exceptions of one citing stream that one round decodes. The rest stay pending.
-const MAX_EXCEPTIONS_PER_SOURCE_AND_ROUND: usize = 64;
-const MAX_CONCURRENT_EXCEPTIONS: usize = 16;
 /// The streams that are read at once, to hide the latency of the disk.
 const MAX_CONCURRENT_READS: usize = 8;
-
-/// A chain with pending citations.
-#[derive(Clone)]
-struct Candidate {
-    target: Target,
-    stream: StreamKey,
-    arrival: Arrival,
-}
 
 struct Worker {
     shared: Arc<Shared>,
@@ -64,7 +55,6 @@ struct Worker {
     registry_version: u64,
     /// The number of registered chains per first byte at that version, for bytes that have such citations.
     chain_counts: BTreeMap<u8, usize>,
-    exception_counts: BTreeMap<u32, usize>,
 }
 
 /// Runs until it is aborted.
@@ -102,7 +92,6 @@ impl Worker {
             changed_streams: BTreeMap::new(),
             registry_version: 0,
             chain_counts: BTreeMap::new(),
-            exception_counts: BTreeMap::new(),
         }
     }
 
@@ -131,7 +120,7 @@ impl Worker {
         let state = self.list_changes().await;
         let stream_count = self.changed_streams.len() as u32;
         let has_more = self.examine_streams(&state).await?;
-        self.check_citations(&state).await?;
+        let primary_count = self.check_citations(&state).await?;
         let idle_file = shared.digest_file.lock().await.take_if(|(_, time)| time.elapsed() > DIGEST_FILE_TIMEOUT);
         if let Some(file) = idle_file {
             shared.platform.run_blocking(WorkClass::Reserved, || drop(file)).await;
@@ -140,7 +129,9 @@ impl Worker {
         shared.counters.pending_count.store(pending.count_rows(), Ordering::Relaxed);
         shared.counters.spilled_count.store(pending.count_spilled_rows(), Ordering::Relaxed);
         shared.counters.round_entry_count.store(0, Ordering::Relaxed);
-        let interval = (ROUND_INTERVAL_PER_STREAM * stream_count).clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);
+        let interval =
+            (ROUND_INTERVAL_PER_STREAM * stream_count).max(ROUND_INTERVAL_PER_PRIMARY * primary_count as u32);
+        let interval = interval.clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);
         Ok(if has_more { Duration::ZERO } else { interval })
     }
 
@@ -258,125 +249,92 @@ impl Worker {
         Ok(())
     }
 
-    /// Checks every citation whose target has been examined.
-    async fn check_citations(&mut self, state: &Arc<ControlState>) -> io::Result<()> {
+    /// Checks every citation whose target has been examined. Returns the number of primaries that it called.
+    async fn check_citations(&mut self, state: &Arc<ControlState>) -> io::Result<usize> {
         self.reclassify_unregistered(state).await?;
-        self.exception_counts.clear();
-        let mut primaries: BTreeMap<ShardId, Option<NodeId>> = BTreeMap::new();
-        let mut targets_by_primary: BTreeMap<NodeId, Vec<(Target, StreamKey)>> = BTreeMap::new();
-        for target in self.pending.lock().list_targets() {
-            let Target::Chain(prefix) = target else {
-                continue;
-            };
-            if let Some(stream) = find_stream(state, prefix)
-                && let Some(shard) = state.get_robot_shard(stream.robot)
-            {
-                let find_primary = || self.shared.replica.find_primary(shard.id);
-                if let Some(primary) = *primaries.entry(shard.id).or_insert_with(find_primary) {
-                    targets_by_primary.entry(primary).or_default().push((target, stream));
-                }
-            }
-        }
-        for (primary, targets) in targets_by_primary {
-            self.check_with_primary(primary, targets).await?;
+        let chains = self.list_cited_chains(state);
+        let primary_count = BTreeSet::from_iter(chains.iter().map(|chain| chain.primary)).len();
+        if !chains.is_empty() {
+            self.check_chains(chains).await?;
         }
         if self.pending.lock().count_spilled_rows() > 0 {
             self.update_pending(PendingCitations::compact_one_file).await?;
         }
-        Ok(())
+        Ok(primary_count)
     }
 
-    async fn check_with_primary(&mut self, node: NodeId, targets: Vec<(Target, StreamKey)>) -> io::Result<()> {
-        let request = ListArrivals(targets.iter().map(|(_, stream)| *stream).collect());
-        // A short timeout, so that a paused node does not delay the findings about others.
-        let Ok(arrivals) = self.shared.mesh.call(node, &request, MAX_ROUND_INTERVAL).await else {
-            return Ok(());
+    /// Returns the registered chains that have pending citations and a live primary.
+    fn list_cited_chains(&self, state: &ControlState) -> Vec<CitedChain> {
+        let mut primaries: BTreeMap<ShardId, Option<NodeId>> = BTreeMap::new();
+        let locate_chain = |target| {
+            let Target::Chain(prefix) = target else {
+                return None;
+            };
+            let stream = find_stream(state, prefix)?;
+            let shard = state.get_robot_shard(stream.robot)?.id;
+            let primary = (*primaries.entry(shard).or_insert_with(|| self.shared.replica.find_primary(shard)))?;
+            Some(CitedChain { target, stream, primary })
         };
-        let create = |((target, stream), arrival)| Candidate { target, stream, arrival };
-        let mut candidates: Vec<Candidate> = targets.into_iter().zip(arrivals).map(create).collect();
-        while !candidates.is_empty() {
-            let runs;
-            (runs, candidates) = self.update_pending(move |pending| take_runs(pending, candidates)).await?;
-            let undecided = self.check_runs(node, runs).await;
-            let targets: BTreeSet<Target> = undecided.iter().map(|row| Target::Chain(row.chain_prefix)).collect();
-            candidates.retain(|candidate| !targets.contains(&candidate.target));
-            self.queue_rows(&self.shared.control.get_state(), undecided).await?;
-        }
-        Ok(())
+        let targets = self.pending.lock().list_targets();
+        targets.into_iter().filter_map(locate_chain).collect()
     }
 
-    /// Has `node` compare sorted runs of citations, and returns those that remain undecided.
-    async fn check_runs(&mut self, node: NodeId, runs: Vec<(StreamKey, Vec<Row>)>) -> Vec<Row> {
-        if runs.is_empty() {
-            return Vec::new();
+    /// Sends each primary one request with the recent citations. Further requests follow only if its
+    /// response shows that the targets of older citations have arrived.
+    async fn check_chains(&self, chains: Vec<CitedChain>) -> io::Result<()> {
+        let mut checker = CitationChecker::new(&self.shared);
+        let runs = self.update_pending(move |pending| Ok(take_speculative_runs(pending, chains))).await?;
+        // A short timeout, so that a paused node does not delay the findings about others.
+        let (mut candidates, mut undecided) = checker.check_runs(runs, MAX_ROUND_INTERVAL).await;
+        while !candidates.is_empty() {
+            let take_next_runs = move |pending: &mut PendingCitations| {
+                requeue_rows(pending, undecided);
+                take_decidable_runs(pending, candidates)
+            };
+            let runs;
+            (runs, candidates) = self.update_pending(take_next_runs).await?;
+            (_, undecided) = checker.check_runs(runs, CALL_TIMEOUT).await;
+            let targets: BTreeSet<Target> = undecided.iter().map(|row| Target::Chain(row.chain_prefix)).collect();
+            candidates.retain(|(chain, _)| !targets.contains(&chain.target));
         }
-        let shared = &self.shared;
-        let list_digests = |rows: &[Row]| rows.iter().map(|row| (row.target_sequence, row.token_digest)).collect();
-        let request = CompareDigests(runs.iter().map(|(stream, rows)| (*stream, list_digests(rows))).collect());
-        let comparisons = shared.mesh.call(node, &request, CALL_TIMEOUT).await.unwrap_or_default();
-        let comparisons = comparisons.into_iter().chain(std::iter::repeat(Comparison::Unknown));
-        let rows = runs.iter().flat_map(|(stream, rows)| rows.iter().map(move |row| (stream, row)));
-        let (mut undecided, mut exceptions, mut resolved_count) = (Vec::new(), Vec::new(), 0);
-        {
-            let mut progress = shared.progress.lock();
-            progress.revision += 1;
-            for ((target, row), comparison) in rows.zip(comparisons) {
-                let source = &mut progress.sources[row.source_index as usize];
-                if comparison == Comparison::Equal {
-                    source.remove_pending(row.source_sequence);
-                    resolved_count += 1;
-                    continue;
-                }
-                if comparison == Comparison::Expired {
-                    source.remove_exception(row.source_sequence);
-                    resolved_count += 1;
-                    continue;
-                }
-                let exception_count = self.exception_counts.entry(row.source_index).or_default();
-                if comparison == Comparison::Different && *exception_count < MAX_EXCEPTIONS_PER_SOURCE_AND_ROUND {
-                    *exception_count += 1;
-                    exceptions.push((*row, source.stream, *target));
-                } else {
-                    undecided.push(*row);
-                }
-            }
-        }
-        shared.counters.resolved_count.fetch_add(resolved_count, Ordering::Relaxed);
-
-        let report =
-            |(row, source, target)| async move { (row, shared.report_exception(row, source, target, node).await) };
-        let mut reports = futures::stream::iter(exceptions).map(report).buffered(MAX_CONCURRENT_EXCEPTIONS);
-        while let Some((row, result)) = reports.next().await {
-            match result {
-                Ok(()) => {
-                    shared.progress.lock().sources[row.source_index as usize].remove_exception(row.source_sequence)
-                }
-                Err(error) => {
-                    tracing::debug!(%node, %error, "cannot classify a citation");
-                    undecided.push(row);
-                }
-            }
-        }
-        undecided
+        self.queue_rows(&self.shared.control.get_state(), undecided).await
     }
 }
 
-type Runs = Vec<(StreamKey, Vec<Row>)>;
+/// Returns `rows`, which cite registered chains, to their queues.
+fn requeue_rows(pending: &mut PendingCitations, rows: Vec<Row>) {
+    for rows in rows.chunk_by(|left, right| left.chain_prefix == right.chain_prefix) {
+        pending.insert_rows(Target::Chain(rows[0].chain_prefix), rows);
+    }
+}
+
+/// Returns a run for each of `chains`, which can be empty. Together they have at most about one batch of citations.
+fn take_speculative_runs(pending: &mut PendingCitations, chains: Vec<CitedChain>) -> Vec<Run> {
+    let mut row_count = 0;
+    let take_run = |chain: CitedChain| {
+        let rows = if row_count < BATCH_ROWS { pending.take_speculative_rows(chain.target) } else { Vec::new() };
+        row_count += rows.len();
+        Run::new(chain, rows)
+    };
+    chains.into_iter().map(take_run).collect()
+}
 
 /// Takes about one batch of decidable citations, and returns the candidates that may have more.
-fn take_runs(pending: &mut PendingCitations, mut candidates: Vec<Candidate>) -> io::Result<(Runs, Vec<Candidate>)> {
+fn take_decidable_runs(
+    pending: &mut PendingCitations,
+    mut candidates: Vec<Candidate>,
+) -> io::Result<(Vec<Run>, Vec<Candidate>)> {
     let (mut runs, mut row_count) = (Vec::new(), 0);
     while row_count < BATCH_ROWS
-        && let Some(candidate) = candidates.pop()
+        && let Some((chain, arrival)) = candidates.pop()
     {
-        let (mut rows, has_more) = pending.take_decidable_rows(candidate.target, &candidate.arrival, BATCH_ROWS)?;
-        rows.sort_unstable_by_key(|row| row.target_sequence);
+        let (rows, has_more) = pending.take_decidable_rows(chain.target, &arrival, BATCH_ROWS)?;
         row_count += rows.len();
         if !rows.is_empty() {
-            runs.push((candidate.stream, rows));
+            runs.push(Run::new(chain, rows));
         }
         if has_more {
-            candidates.push(candidate);
+            candidates.push((chain, arrival));
             break;
         }
     }
@@ -491,6 +449,7 @@ impl Shared {
                         source_index,
                         target_boot: citation.target_boot,
                         token_digest: citation.token_digest,
+                        speculation_budget: SPECULATION_BUDGET,
                     });
                 }
             }
