@@ -76,3 +76,8 @@ A quarter is 0.19 cores, and the sockets and signatures alone take that. What is
   node up to 2 s later, and be covered that much later. It also needs a new version of the robot protocol. Not built.
 - **Fewer seals, anchors or leaves.** They are most of a parked robot's bytes. In two minutes of 75 robots, an event had about 140 B of payload, 66 of signature,
   48 of anchors, 63 of log, 35 of index and digests, and 24 of fields. Only the index's copy of each anchor, 22 B, is redundant.
+
+## A later profile
+
+A debug build ran `parked.toml --scale 0.5` on a loaded machine with AVX-512. The live threads had 69% of the samples, the main runtime 16% and the disk's threads 12%.
+The kernel had 29%, with 5.6% in switching tasks. `memmove` had 4.0%, and no function of the product had over 1.2%. No local change was tried.
