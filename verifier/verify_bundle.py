@@ -826,6 +826,7 @@ class RobotRecord(JsonObject):
 
 class PresenceRecord(JsonObject):
     seals: list[str] = Field(min_length=1)
+    prefix: str = ""
     references: list[str] = []
     holes: list[Hole] = []
     is_final: bool = False
@@ -969,6 +970,7 @@ def load_robot(state: RobotState, header: Header) -> Robot:
         is_valid = is_valid and not header.attested_holes
         record = state.presence or PresenceRecord.model_construct(seals=[])
         is_valid = is_valid and (header.version >= 4 or not (record.is_final or record.sources))
+        is_valid = is_valid and (header.version >= 4 or "prefix" not in record.model_fields_set)
         seals, references, holes = record.seals, record.references, record.holes
     version_4_ranges = state.record.unlinked_sequences + state.record.returned_ranges
     is_valid = is_valid and (header.version >= 4 or not version_4_ranges)
@@ -2481,6 +2483,37 @@ def locate_robot(robot: Robot, header: Header, version: int) -> int:
     return locate_in_area(header, lambda region: locate_entries(robot, header, region, version))
 
 
+def check_prefix(prefix: str, seals: list[Seal], subject: str) -> None:
+    """Check that `prefix` has all entries before the first zone, and that none is an event."""
+    seal = seals[0]
+    require(
+        len(seals) > 1
+        and not seal.zone
+        and seal.sequence < MAX_HISTORY_ENTRIES
+        and seal.boot == seals[1].boot == 1
+        and seals[1].zone
+        and seals[1].zone_since_sequence == seal.sequence + 1,
+        f"{subject} lack the first zone of boot 1 after their prefix",
+    )
+    segment = verify_segment(decode_base64(prefix), [])
+    entries = segment.entries
+    require(
+        (segment.chain, entries[0].sequence, entries[-1].sequence, entries[-1].hash, segment.seals)
+        == (seal.chain, 0, seal.sequence, seal.hash, []),
+        f"{subject} have a prefix that is not the entries from sequence 0 to the first seal",
+    )
+    for entry in entries:
+        require(
+            entry.type.startswith("cbb.")
+            and entry.type not in ("cbb.overflow", "cbb.recovery")
+            and not (entry.zone or entry.pose or entry.subjects),
+            f"{subject} have an event, a location or a loss at sequence {entry.sequence}",
+        )
+    for a, b in pairwise(entries):
+        is_clean = a.boot == b.boot or a.sequence == 0 or a.type == "cbb.shutdown"
+        require(is_clean and b.boot <= 1, f"{subject} have an unclean restart in their prefix")
+
+
 def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpan], int]:
     """Return the missing spans of a candidate with presence seals, and its presence."""
     selection = header.selection
@@ -2508,8 +2541,23 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
     if find_fork_sequence(robot, chain) is not None:
         return [MissingSpan(window, "fork")], locate([])
 
+    has_prefix, locating_seals = False, seals
+    if (record := robot.state.presence) and "prefix" in record.model_fields_set:
+        check_prefix(record.prefix, seals, subject)
+        has_prefix, locating_seals = True, seals[1:]
+        enrolled_at, *moves = (placement.start for placement in robot.record.placements)
+        require(all(time > window.latest for time in moves), f"{subject} have a prefix and a move")
+        boot_start, zone_start = (
+            get_time(seals[1], seal.zone_since_monotonic_time) for seal in seals[:2]
+        )
+        lead_start = max(
+            window.earliest, enrolled_at if boot_start.earliest >= enrolled_at else MIN
+        )
+        deadline = min(window.latest, lead_start + FIRST_LOCATION_LEAD_NS)
+        require(zone_start.latest <= deadline, f"{subject} have their first zone too late")
+
     if header.version > 1 and robot.holes:
-        require(locate(seals) == OUTSIDE, f"{subject} are not outside the selected area")
+        require(locate(locating_seals) == OUTSIDE, f"{subject} are not outside the selected area")
         return [MissingSpan(window, find_hole_cause(robot, robot.holes[0]))], OUTSIDE
 
     if header.version > 1 or robot.state.is_continuous:
@@ -2523,13 +2571,14 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
             is_adjacent = b.zone_since_sequence == a.sequence + 1
             require(is_adjacent, f"{subject} omit the zone interval after sequence {a.sequence}")
         start = get_time(first, first.zone_since_monotonic_time)
-        require(first.zone_since_sequence == 0 or start.is_before(window), f"{subject} start late")
+        has_chain_start = has_prefix or first.zone_since_sequence == 0
+        require(has_chain_start or start.is_before(window), f"{subject} start late")
         end = saturate_time(window.latest + MAX_DELAY_NS * (header.version >= 4))
         require(end < get_time(last, last.monotonic_time).earliest, f"{subject} end early")
         if presence := robot.state.presence:
             robot.has_closed_input = any(s.get("guarantee") == "closed" for s in presence.sources)
             robot.is_final = presence.is_final and not robot.has_closed_input
-        require(locate(seals) == OUTSIDE, f"{subject} are not outside the selected area")
+        require(locate(locating_seals) == OUTSIDE, f"{subject} are not outside the selected area")
         return [], OUTSIDE
 
     # The silence of a version 1 bundle.

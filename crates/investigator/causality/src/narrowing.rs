@@ -140,9 +140,8 @@ pub fn list_undated_entries(
 
 /// Returns whether events can be lost between two linked summaries, each of one boot.
 pub(crate) fn is_unclean_restart(previous: &Summary, next: &Summary) -> bool {
-    let has_shutdown = previous.flags.intersects(SummaryFlags::SHUTDOWN);
-    next.first.boot != previous.last.boot
-        && !(has_shutdown && previous.last.boot.checked_add(1) == Some(next.first.boot))
+    let has_ended = previous.flags.intersects(SummaryFlags::SHUTDOWN) || previous.range.sequences.last == 0;
+    next.first.boot != previous.last.boot && !(has_ended && previous.last.boot.checked_add(1) == Some(next.first.boot))
 }
 
 /// Returns those of `indexes` that decide the bounds of boots without an anchor: for each boot its two

@@ -57,6 +57,8 @@ impl Hole {
 pub struct PresenceRecord {
     /// A seal of each stored zone interval that can have been in force during the window, in ascending order.
     pub seals: Vec<Seal>,
+    /// The result of [`encode_prefix`](crate::encode_prefix) for the first of `seals`, if that precedes the first zone.
+    pub prefix: Option<Vec<u8>>,
     /// Seals that locate nothing. Each dates those `seals` of its boot which precede the robot's first connection.
     pub references: Vec<Seal>,
     /// What the recorder lacks of the window. With none, it attests that it holds every entry that `seals`
@@ -106,19 +108,20 @@ impl PresenceRecord {
         });
         self.seals.first().zip(self.seals.last()).is_some_and(|(first, last)| {
             is_contiguous
-                && self.get_previous_end(&first.body, window, policy).is_none()
+                && (self.prefix.is_some() || self.get_previous_end(&first.body, window, policy).is_none())
                 && self.get_time_at(&last.body, last.body.monotonic_time, policy).is_after(window)
         })
     }
 
     /// Returns where the record places its robot. The caller checks that the seals are valid and of
-    /// one chain, and [`Self::list_boot_ends`].
+    /// one chain, [`Self::list_boot_ends`], [`Self::check_prefix`] and [`Self::is_first_zone_prompt`].
     pub fn locate(&self, area: &Area<'_>, window: Window, policy: &ClockPolicy) -> Presence {
         if self.holes.is_empty() && !self.spans_window(window, policy) {
             return Presence::Unknown;
         }
         area.locate(|index, region| {
-            region.locate_zone_intervals(&self.seals, self.indexed_absence.filter(|it| it.region_index == index))
+            let indexed_absence = self.indexed_absence.filter(|absence| absence.region_index == index);
+            region.locate_zone_intervals(self.get_locating_seals(), indexed_absence)
         })
     }
 }

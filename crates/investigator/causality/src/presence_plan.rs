@@ -5,6 +5,7 @@ use cbb_format::{Seal, Summary, SummaryFlags, system};
 use crate::geometry::Overlap;
 use crate::narrowing::has_branches;
 use crate::presence_holes::StatedChain;
+use crate::presence_prefix::can_end_prefix;
 use crate::{
     ClockPolicy, Closing, Hole, IndexedAbsence, Interval, MAX_LINKING_ENTRIES, Narrowed, Presence, PresenceRecord,
     Region, Statement, StatementKind, Window, to_signed_time,
@@ -29,6 +30,8 @@ pub struct PoseNeighbours<'a> {
     pub is_previous_linked: bool,
     /// Whether an entry before the run has a subject. Summaries mix the locations of a bridge's vehicles.
     pub can_be_bridge: bool,
+    /// Whether the robot came from another site before the window. Its first zone then does not stand for earlier times.
+    pub has_moved: bool,
 }
 
 /// The summaries of one stream around a window.
@@ -59,10 +62,12 @@ pub struct PresencePlanner<'a> {
 impl PresencePlanner<'_> {
     /// Returns the record that stands for the entries of `narrowed`, if the answer needs none of those.
     /// `read_seal` returns the seal at a sequence, and `read_statements` some system entries of a summary.
+    /// `read_prefix` returns the result of [`encode_prefix`](crate::encode_prefix) for a last sequence.
     pub fn find_record<E>(
         &self,
         mut read_seal: impl FnMut(u64) -> Result<Seal, E>,
         mut read_statements: impl FnMut(&Summary, StatementKind) -> Result<Vec<Statement>, E>,
+        mut read_prefix: impl FnMut(u64) -> Result<Option<Vec<u8>>, E>,
     ) -> Result<Option<PresenceRecord>, E> {
         let run = self.get_run();
         let needed_flags = SummaryFlags(SummaryFlags::UNMERGED.0 | SummaryFlags::EXPIRED.0);
@@ -101,11 +106,12 @@ impl PresencePlanner<'_> {
             if record.indexed_absence.is_none() && !runs.iter().all(is_apart) {
                 continue;
             }
-            if record.seals.is_empty() && !self.add_seals(&mut record, &runs, &mut read_seal)? {
+            if record.seals.is_empty() && !self.add_seals(&mut record, &runs, &mut read_seal, &mut read_prefix)? {
                 break;
             }
-            if matches!(region.locate_zone_intervals(&record.seals, record.indexed_absence), Presence::Outside(_))
-                && (is_missed || self.are_outer_lines_outside(region, &record.seals, &mut read_seal)?)
+            let presence = region.locate_zone_intervals(record.get_locating_seals(), record.indexed_absence);
+            if matches!(presence, Presence::Outside(_))
+                && (is_missed || self.are_outer_lines_outside(region, &record, &mut read_seal)?)
             {
                 let first_boot = record.seals[0].body.boot;
                 record.is_final = record.holes.is_empty() && chain.is_final(first_boot);
@@ -157,14 +163,26 @@ impl PresencePlanner<'_> {
         record: &mut PresenceRecord,
         runs: &[StoredRun<'_>],
         read_seal: &mut impl FnMut(u64) -> Result<Seal, E>,
+        read_prefix: &mut impl FnMut(u64) -> Result<Option<Vec<u8>>, E>,
     ) -> Result<bool, E> {
-        for (first_sequence, last) in runs.iter().rev() {
+        // A conclusive absence in the index needs no zone.
+        let needs_zone = record.indexed_absence.is_none_or(|absence| !absence.is_conclusive);
+        // Only entries can show that a span before the enrolment is missing.
+        let follows_enrolment = |hole: &Hole| hole.from.max(self.window.from) >= self.policy.earliest_plausible_time;
+        let accepts_prefix = needs_zone && !self.neighbours.has_moved && record.holes.iter().all(follows_enrolment);
+        'runs: for (first_sequence, last) in runs.iter().rev() {
             let mut next_sequence = Some(last.range.sequences.last);
             while let Some(sequence) = next_sequence.filter(|sequence| sequence >= first_sequence) {
                 if record.seals.len() == MAX_ZONE_INTERVALS {
                     return Ok(false);
                 }
                 let seal = read_seal(sequence)?;
+                if accepts_prefix && record.seals.last().is_some_and(|next| can_end_prefix(&seal.body, &next.body)) {
+                    let Some(prefix) = read_prefix(sequence)? else { return Ok(false) };
+                    record.prefix = Some(prefix);
+                    record.seals.push(seal);
+                    break 'runs;
+                }
                 let is_dated = record.get_time_at(&seal.body, 0, self.policy) != Interval::UNBOUNDED;
                 if !is_dated && let Some(reference) = self.find_dated_summary(seal.body.boot, sequence) {
                     record.references.push(read_seal(reference.range.sequences.last)?);
@@ -174,16 +192,18 @@ impl PresencePlanner<'_> {
             }
         }
         record.seals.reverse();
-        record.references.retain(|_| record.holes.is_empty());
-        Ok(!record.holes.is_empty() || record.spans_window(self.window.add_max_delay(), self.policy))
+        record.references.retain(|_| record.holes.is_empty() || record.prefix.is_some());
+        Ok((!record.holes.is_empty() || record.spans_window(self.window.add_max_delay(), self.policy))
+            && record.is_first_zone_prompt(self.window, self.policy)
+            && record.check_prefix().is_ok())
     }
 
-    /// Returns whether the lines that lead into and out of the zone intervals of `seals` miss `region`. The boxes
+    /// Returns whether the lines that lead into and out of the zone intervals of `record` miss `region`. The boxes
     /// of backlog's summaries span several zones, so they meet it more often than those of seals.
     fn are_outer_lines_outside<E>(
         &self,
         region: &Region<'_>,
-        seals: &[Seal],
+        PresenceRecord { seals, prefix, .. }: &PresenceRecord,
         read_seal: &mut impl FnMut(u64) -> Result<Seal, E>,
     ) -> Result<bool, E> {
         let (first, last) = (&seals[0].body, &seals[seals.len() - 1].body);
@@ -193,7 +213,7 @@ impl PresencePlanner<'_> {
         if region.meets_path(boxes.clone().next_back().into_iter().chain(next)) {
             return Ok(false);
         }
-        let Some(previous_end) = first.zone_since_sequence.checked_sub(1) else {
+        let Some(previous_end) = first.zone_since_sequence.checked_sub(1).filter(|_| prefix.is_none()) else {
             return Ok(true);
         };
         let previous = read_seal(previous_end)?.body.bounds;

@@ -297,6 +297,10 @@ impl Assessor<'_> {
         if !presence.list_boot_ends().all(|seal| self.is_on_shutdown(seal)) {
             return Err("they span a restart without its shutdown entry");
         }
+        presence.check_prefix()?;
+        if presence.prefix.is_some() && record.placements.iter().skip(1).any(|next| next.from <= self.window.to) {
+            return Err("they have a prefix, although the robot has moved");
+        }
         if let Some(first) = presence.holes.first() {
             self.add_holes(&presence.holes, first, &status);
         }
@@ -304,6 +308,12 @@ impl Assessor<'_> {
         let window = if header.version >= BundleVersion::V4 { self.window.add_max_delay() } else { self.window };
         self.coverage.location = create_location(presence.locate(&header.get_area(), window, &policy), &presence.seals);
         (self.coverage.is_final, self.coverage.sources) = (presence.is_final, presence.sources.clone());
+        if !presence.is_first_zone_prompt(self.window, &policy) {
+            // A part of the gathered window can end before the robot's first zone.
+            self.coverage.location = create_location(Presence::Unknown, &[]);
+            let is_part = header.gathered_selection.is_some();
+            return is_part.then_some(()).ok_or("their first zone is too late to stand for the start of the window");
+        }
         let is_proven = !self.coverage.location.is_selected
             && (header.version > BundleVersion::V1 || presence.spans_window(self.window, &policy));
         is_proven.then_some(()).ok_or("they do not place the robot outside the selected area for the whole window")

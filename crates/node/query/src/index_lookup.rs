@@ -62,6 +62,7 @@ struct Subject {
     /// The result of [`find_later_start`].
     later_start: Option<i64>,
     fetched_seals: Vec<FetchedSeal>,
+    fetched_prefix: Option<Vec<u8>>,
     fetched_statements: Vec<(StatementRequest, Vec<Statement>)>,
 }
 
@@ -87,6 +88,8 @@ enum Outcome {
 enum Supplement {
     /// As [`LookupInterrupt::MissingSeal`].
     Seal(u64),
+    /// As [`LookupInterrupt::MissingPrefix`].
+    Prefix(u64),
     /// As [`LookupInterrupt::MissingStatements`].
     Statements(StatementRequest),
     /// Nothing, and it must name the entries in place of a proof.
@@ -127,6 +130,7 @@ impl Service {
                     status,
                     later_start,
                     fetched_seals: Vec::new(),
+                    fetched_prefix: None,
                     fetched_statements: Vec::new(),
                 });
             }
@@ -139,6 +143,7 @@ impl Service {
             let look_up = move |index: &StreamIndex<'_>, subject_index: &usize| {
                 look_up_stream(index, &context, &arguments[*subject_index]).or_else(|interrupt| match interrupt {
                     LookupInterrupt::MissingSeal(sequence) => Ok(Outcome::Interrupted(Supplement::Seal(sequence))),
+                    LookupInterrupt::MissingPrefix(sequence) => Ok(Outcome::Interrupted(Supplement::Prefix(sequence))),
                     LookupInterrupt::MissingStatements(request) => {
                         Ok(Outcome::Interrupted(Supplement::Statements(request)))
                     }
@@ -199,6 +204,10 @@ impl Service {
             Supplement::Seal(sequence) => {
                 let seal = skip_unreadable(self.fetch_seal(stream, sequence).await)?.flatten();
                 seal.map(|seal| subject.fetched_seals.push(seal))
+            }
+            Supplement::Prefix(last_sequence) => {
+                let prefix = skip_unreadable(self.fetch_prefix(stream, last_sequence).await)?.flatten();
+                prefix.map(|prefix| subject.fetched_prefix = Some(prefix))
             }
             Supplement::Statements(request) => {
                 let statements = skip_unreadable(self.fetch_statements(stream, request).await)?.flatten();
@@ -415,7 +424,7 @@ fn is_settled(index: &StreamIndex<'_>, status: &StreamStatus, scope: &Scope) -> 
 fn look_up_window(
     index: &StreamIndex<'_>,
     LookupContext { scope, caches, source_lists, .. }: &LookupContext,
-    Subject { robot: subject, status, fetched_seals, fetched_statements, .. }: &Subject,
+    Subject { robot: subject, status, fetched_seals, fetched_prefix, fetched_statements, .. }: &Subject,
 ) -> Result<Option<StreamSearch>, LookupInterrupt> {
     let concerns_result = |summary: &Summary| {
         summary.flags.intersects(SummaryFlags::UNMERGED)
@@ -506,7 +515,14 @@ fn look_up_window(
     let search = StreamSearch { accepts_tail: !scope.types.is_empty(), ..StreamSearch::default() };
     let statements = StatementReader { index, cache: source_lists, fetched: fetched_statements };
     if can_be_absent
-        && let Some(proof) = PresenceProof::find(index, &planner, &subject.revocations, fetched_seals, &statements)?
+        && let Some(proof) = PresenceProof::find(
+            index,
+            &planner,
+            &subject.revocations,
+            fetched_seals,
+            fetched_prefix.as_ref(),
+            &statements,
+        )?
     {
         let seals = proof.iter_seals().map(|seal| SequenceRange::new(seal.body.sequence, seal.body.sequence));
         let needed = run.iter().copied().chain(&closing.summaries).map(|it| it.range.sequences).chain(seals).collect();

@@ -81,6 +81,7 @@ impl<'a> PoseSearch<'a> {
             next: self.next_pose.as_deref(),
             is_previous_linked: previous.zip(self.span).is_some_and(is_linked),
             can_be_bridge: self.previous_subject.is_some(),
+            has_moved: self.placement.from > i64::MIN,
         }
     }
 

@@ -1,6 +1,7 @@
 //! A replica's search for the seals that replace the entries of a robot which was elsewhere.
 
 use bytes::Bytes;
+use cbb_causality::encode_prefix;
 use cbb_format::{Compression, DecodedSegment, Entry, Seal, Segment, SegmentBuilder, SequenceRange, StreamKey, system};
 use cbb_platform::WorkClass;
 
@@ -25,6 +26,18 @@ impl Service {
             })
         };
         Ok(self.platform.run_blocking(WorkClass::Query, extract).await)
+    }
+
+    /// Returns the prefix of a presence record that ends at `last_sequence` of `stream`, if its entries can be one.
+    pub(crate) async fn fetch_prefix(
+        &self,
+        stream: StreamKey,
+        last_sequence: u64,
+    ) -> Result<Option<Vec<u8>>, ServiceError> {
+        let sequences = [SequenceRange::new(0, last_sequence)].into_iter().collect();
+        let records = self.store.read_selected_records(&stream, sequences, usize::MAX).await?.records;
+        let segments = records.into_iter().filter_map(|record| Segment::parse(record.segment).ok());
+        Ok(self.platform.run_blocking(WorkClass::Query, move || encode_prefix(segments, last_sequence)).await)
     }
 }
 

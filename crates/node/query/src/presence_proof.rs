@@ -33,6 +33,8 @@ pub(crate) enum LookupInterrupt {
     MissingSeal(u64),
     /// It needs [`Service::fetch_statements`], as for an archived block.
     MissingStatements(StatementRequest),
+    /// It needs [`Service::fetch_prefix`] up to this sequence, as for a window with the robot's first start.
+    MissingPrefix(u64),
 }
 
 impl From<SearchInterrupt> for LookupInterrupt {
@@ -48,6 +50,7 @@ impl PresenceProof {
         planner: &PresencePlanner<'_>,
         revocations: &Revocations,
         fetched_seals: &[FetchedSeal],
+        fetched_prefix: Option<&Vec<u8>>,
         statements: &StatementReader<'_>,
     ) -> Result<Option<Box<Self>>, LookupInterrupt> {
         let find_fetched = |sequence| {
@@ -56,7 +59,10 @@ impl PresenceProof {
         };
         let read_seal =
             |sequence| index.find_seal(sequence)?.map_or_else(|| find_fetched(sequence).map(|it| it.seal.clone()), Ok);
-        let Some(record) = planner.find_record(read_seal, |summary, kind| statements.read(summary, kind))? else {
+        let read_prefix = |sequence| fetched_prefix.cloned().map(Some).ok_or(LookupInterrupt::MissingPrefix(sequence));
+        let Some(record) =
+            planner.find_record(read_seal, |summary, kind| statements.read(summary, kind), read_prefix)?
+        else {
             return Ok(None);
         };
         for seal in record.iter_seals() {

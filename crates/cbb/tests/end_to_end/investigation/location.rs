@@ -95,6 +95,38 @@ async fn client_evaluates_zone_query_although_a_robot_elsewhere_restarted() {
 }
 
 #[tokio::test]
+async fn zone_export_omits_the_entries_of_a_robot_elsewhere_at_its_first_start() {
+    let (robots, start) = (["cart", "unlocated"], Timestamp::now());
+    let cluster = start_with_robots("", &robots).await;
+    update_map(&cluster, &[("dock", -5, 5), ("aisle", 10, 20), ("charger", 30, 40)]).await;
+    let charge = json!({"type": "charge", "zone": "charger"});
+    record_with(&cluster, "unlocated", "", &[json!({"type": "collision"}), charge.clone()]).await;
+    record_with(&cluster, "cart", "", &vec![charge; 100]).await;
+    record_event(&cluster, "unlocated", json!({"type": "enter", "zone": "aisle"})).await;
+    let events = run_query(&cluster, &close_window(&cluster, start, &robots).await).await["events"].clone();
+    // A presence record needs a seal from more than the greatest delay after the window.
+    let end = Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "wait"})).await;
+    wait_for_event_age(&cluster, "", 1).await;
+    close_window(&cluster, Timestamp::now(), &robots).await;
+    // The window starts just before each robot's first zone, however long the enrolment took.
+    for (robot, verdict) in [("cart", "elsewhere"), ("unlocated", "unlocated")] {
+        let first = events.as_array().unwrap().iter().find(|event| event["robot"] == robot).unwrap();
+        let earliest: Timestamp = first["earliest"].as_str().unwrap().parse().unwrap();
+        let from = earliest - jiff::SignedDuration::from_millis(100);
+        let selection = format!("--site plant --from {from} --to {end} --robot {robot} --zone dock");
+        cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+        for answer in [run_query(&cluster, &selection).await, run_query(&cluster, OFFLINE).await] {
+            assert_eq!(answer[verdict], json!([robot]));
+        }
+        let report = cluster.run("verify incident.cbb --trust-root cluster/trust-root.json").await.assert_success();
+        let has_presence_record = report.stdout.contains("whose entries are not in the bundle");
+        assert_eq!(has_presence_record, verdict == "elsewhere", "{}", report.stdout);
+        std::fs::remove_file(cluster.get_path("incident.cbb")).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn reads_the_next_pose_of_each_vehicle_of_a_bridge() {
     let (robots, next_positions) = (["crossing", "leaving"], [30, -40]);
     let cluster = start_with_robots("", &robots).await;

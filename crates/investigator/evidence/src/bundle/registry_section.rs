@@ -53,6 +53,9 @@ struct PresenceDocument {
     is_final: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     sources: Vec<SourceDescription>,
+    /// From version 4: base64 of a segment.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    prefix: Option<String>,
     /// Only in the evidence of a query.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
     indexed_absence: Option<IndexedAbsence>,
@@ -72,9 +75,10 @@ pub(super) fn encode_registry(
         seal.write(&mut bytes);
         STANDARD.encode(bytes)
     };
-    let encode_presence = |PresenceRecord { seals, references, holes, is_final, sources, indexed_absence }| {
+    let encode_presence = |PresenceRecord { seals, prefix, references, holes, is_final, sources, indexed_absence }| {
         let [seals, references] = [seals, references].map(|seals| seals.iter().map(encode_seal).collect());
-        PresenceDocument { seals, references, holes, is_final, sources, indexed_absence }
+        let prefix = prefix.map(|bytes| STANDARD.encode(bytes));
+        PresenceDocument { seals, prefix, references, holes, is_final, sources, indexed_absence }
     };
     // Only tests write version 1, and without a presence record.
     let is_version_1 = header.version == BundleVersion::V1;
@@ -120,6 +124,7 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
                 holes,
                 is_final: false,
                 sources: Vec::new(),
+                prefix: None,
                 indexed_absence: None,
             })
         }
@@ -135,8 +140,16 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
         let seal = Seal::read(chain, &mut reader)?;
         reader.finish().map(|()| seal)
     };
-    let decode_presence = |PresenceDocument { seals, references, holes, is_final, sources, indexed_absence }| {
-        if header.version < BundleVersion::V4 && (is_final || !sources.is_empty()) {
+    let decode_presence = |PresenceDocument {
+                               seals,
+                               prefix,
+                               references,
+                               holes,
+                               is_final,
+                               sources,
+                               indexed_absence,
+                           }| {
+        if header.version < BundleVersion::V4 && (is_final || !sources.is_empty() || prefix.is_some()) {
             return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version"));
         }
         if seals.is_empty() {
@@ -144,7 +157,9 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
         }
         let [seals, references] =
             [seals, references].map(|texts| texts.iter().map(decode_seal).collect::<Result<_, _>>());
-        Ok(PresenceRecord { seals: seals?, references: references?, holes, is_final, sources, indexed_absence })
+        let prefix = prefix.map(|text| STANDARD.decode(text)).transpose();
+        let prefix = prefix.map_err(|error| FormatError::malformed("the prefix of a presence record", error))?;
+        Ok(PresenceRecord { seals: seals?, prefix, references: references?, holes, is_final, sources, indexed_absence })
     };
     let presence = presence.map(decode_presence).transpose()?;
     Ok(RobotEvidence { presence, is_available, findings, ..RobotEvidence::new(record) })

@@ -243,7 +243,7 @@ fn find_presence_record(robot: &Robot, selection: Selection, needs_proof: bool) 
         min_attested_entries: 0,
         needs_proof,
     };
-    planner.find_record(|sequence| read_seal(robot, sequence).ok_or(()), |_, _| Err(())).unwrap()
+    planner.find_record(|sequence| read_seal(robot, sequence).ok_or(()), |_, _| Err(()), |_| Err(())).unwrap()
 }
 
 #[test]
@@ -288,7 +288,8 @@ fn seals_alone_decide_for_a_block_with_the_first_entries_of_a_boot() {
             min_attested_entries: 0,
             needs_proof: false,
         };
-        let record = planner.find_record(|sequence| read_seal(&robot, sequence).ok_or(()), |_, _| Err(())).unwrap();
+        let record =
+            planner.find_record(|sequence| read_seal(&robot, sequence).ok_or(()), |_, _| Err(()), |_| Err(())).unwrap();
         assert_eq!(
             record.map(|it| (it.holes, it.indexed_absence)),
             has_plan.then_some((vec![], None)),

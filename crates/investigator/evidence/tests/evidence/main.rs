@@ -2,6 +2,7 @@
 
 mod bundle;
 mod evaluation;
+mod first_start;
 mod incident;
 mod intervals;
 mod location;

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cbb_causality::{ClosingSearch, PoseNeighbours, PresencePlanner, Statement, StatementKind, narrow_window};
+use cbb_causality::{
+    ClosingSearch, PoseNeighbours, PresencePlanner, Statement, StatementKind, encode_prefix, narrow_window,
+};
 use cbb_crypto::sha256;
 use cbb_evidence::{
     Answer, CitedEntry, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, LoggedMap,
@@ -94,6 +96,10 @@ pub fn read_seal(robot: &Robot, sequence: u64) -> Option<Seal> {
     robot.segments.iter().flat_map(|segment| parse(segment).seals).find(|seal| seal.body.sequence == sequence)
 }
 
+pub fn read_prefix(robot: &Robot, last_sequence: u64) -> Option<Vec<u8>> {
+    encode_prefix(robot.segments.iter().map(parse), last_sequence)
+}
+
 fn read_statements(robot: &Robot, summary: &Summary) -> Vec<Statement> {
     let mut decoded = DecodedSegment::default();
     decoded.decode(&parse(&read_segments(robot, summary.range.sequences)[0])).unwrap();
@@ -133,11 +139,14 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         next: later.iter().copied().find(|summary| summary.bounds.is_some()),
         is_previous_linked: true,
         can_be_bridge: earlier.iter().any(|summary| !summary.subjects.is_empty()),
+        has_moved: robot.record.placements.iter().skip(1).any(|placement| placement.from <= window.to),
     };
     let last_source_list = earlier.iter().copied().rfind(|summary| StatementKind::SourceLists.is_in(summary));
     let mut search = ClosingSearch::new(&summaries, &narrowed, last_source_list, window, &policy);
     later.iter().for_each(|&summary| search.add_summary(summary.clone()));
     let closing = search.finish();
+    let has_source_list =
+        summaries[..narrowed.bracketed.end].iter().any(|summary| StatementKind::SourceLists.is_in(summary));
     let planner = PresencePlanner {
         summaries: &summaries,
         narrowed: &narrowed,
@@ -147,15 +156,17 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         policy: &policy,
         regions: &area.list_regions(),
         neighbours,
-        min_attested_entries: if last_source_list.is_some() { 0 } else { 500 },
+        min_attested_entries: if has_source_list { 0 } else { 500 },
         needs_proof: true,
     };
     let is_on_shutdown = |seal: &Seal| {
         summaries.iter().any(|it| it.range.last_hash == seal.body.hash && it.flags.intersects(SummaryFlags::SHUTDOWN))
     };
-    if let Ok(Some(presence)) = planner
-        .find_record(|sequence| read_seal(robot, sequence).ok_or(()), |summary, _| Ok(read_statements(robot, summary)))
-        && !summaries.iter().copied().any(cbb_format::loss::is_declared)
+    if let Ok(Some(presence)) = planner.find_record(
+        |sequence| read_seal(robot, sequence).ok_or(()),
+        |summary, _| Ok(read_statements(robot, summary)),
+        |sequence| Ok(read_prefix(robot, sequence)),
+    ) && !summaries.iter().copied().any(cbb_format::loss::is_declared)
         && presence.list_boot_ends().all(is_on_shutdown)
     {
         let shutdowns =

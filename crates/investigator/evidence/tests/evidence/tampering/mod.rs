@@ -6,6 +6,7 @@ mod authentic;
 mod caveats;
 mod discontinuities;
 mod expiry;
+mod first_start;
 mod forgery;
 mod forks;
 mod junction;
@@ -77,6 +78,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_fork_cases();
     suite.add_namesake_cases();
     suite.add_preceding_range_cases();
+    suite.add_first_start_cases();
     suite.0
 }
 
