@@ -133,11 +133,17 @@ async fn robot_that_was_elsewhere_has_its_entries_exported_if_its_seals_are_late
     // The window starts after the time bounds of that event.
     let start = Timestamp::now() + jiff::SignedDuration::from_secs(2);
     let selection = format!("--site plant --zone dock --from {start} --to {start}");
-    wait_until("the robot is elsewhere", async || {
+    wait_until("the robot is elsewhere, and has a seal from after the greatest delay", async || {
         agent.save_event(json!({"type": "move", "zone": "aisle"})).await;
+        // A watermark can cover the window before a seal is late enough to stand for the entries.
+        let delay_end = start + jiff::SignedDuration::from_nanos(cbb_format::EntryDelay::MAX.to_nanoseconds());
+        let later = format!("--site plant --robot cart --from {delay_end} --to {}", delay_end.max(Timestamp::now()));
+        let has_later_seal = list_field(&run_query(&cluster, &later).await["events"], "earliest")
+            .iter()
+            .any(|earliest| earliest.parse::<Timestamp>().unwrap() > delay_end);
         let answer = run_query(&cluster, &selection).await;
-        (answer["elsewhere"] == json!(["cart"]) && !list_field(&answer["incomplete"], "robot").contains(&"cart"))
-            .then_some(())
+        let is_covered = !list_field(&answer["incomplete"], "robot").contains(&"cart");
+        (has_later_seal && is_covered && answer["elsewhere"] == json!(["cart"])).then_some(())
     })
     .await;
     for (key, has_only_seals) in [(key.clone().with_leaf_reading(false), true), (key, false)] {
