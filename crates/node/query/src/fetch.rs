@@ -1,6 +1,6 @@
 //! Reads a robot's records from one replica, and saves those that no quorum was seen to hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -77,6 +77,23 @@ pub(crate) struct Fetcher {
 fn has_unregistered_key(robot: &Robot, record: &StoredRecord) -> bool {
     let segment = Segment::parse(record.segment.clone());
     segment.is_ok_and(|segment| segment.seals.iter().any(|seal| robot.get_key(seal.key_id).is_none()))
+}
+
+/// The ranges of the records that each replica has served, by stream.
+type ServedRanges = BTreeMap<StreamKey, Vec<(NodeId, ChainRange)>>;
+
+/// Returns those of `served_ranges` that a quorum of one of the replica sets of `plan` has served.
+fn list_quorum_ranges(plan: &RobotPlan, served_ranges: &ServedRanges) -> Vec<(StreamKey, ChainRange)> {
+    let mut quorum_ranges = Vec::new();
+    for (stream, ranges) in served_ranges {
+        for ((_, range), replicas) in ranges.iter().zip(list_replicas(ranges)) {
+            let is_quorum = |set| has_quorum(set, |node| replicas.contains(&node));
+            if replicas.len() >= QUORUM_SIZE && plan.replica_sets.iter().any(is_quorum) {
+                quorum_ranges.push((*stream, *range));
+            }
+        }
+    }
+    quorum_ranges
 }
 
 fn merge_adjacent_defects(defects: &mut Vec<DefectRecord>) {
@@ -195,20 +212,15 @@ impl Fetcher {
             let start = saved_starts.entry((stream, range.last_hash)).or_insert(u64::MAX);
             *start = range.sequences.first.min(*start);
         };
-        let (mut served_ranges, mut unsaved) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let (mut served_ranges, mut unsaved) = (ServedRanges::new(), BTreeMap::new());
         for (sender, record) in records {
             let Summary { stream, range, .. } = *record.get_summary();
             served_ranges.entry(stream).or_default().extend(sender.map(|node| (node, range)));
             unsaved.insert((stream, range), record);
         }
-        for (stream, ranges) in served_ranges {
-            for ((_, range), replicas) in ranges.iter().zip(list_replicas(&ranges)) {
-                let is_quorum = |set| has_quorum(set, |node| replicas.contains(&node));
-                if replicas.len() >= QUORUM_SIZE && plan.replica_sets.iter().any(is_quorum) {
-                    unsaved.remove(&(stream, *range));
-                    mark_saved(stream, range);
-                }
-            }
+        for (stream, range) in list_quorum_ranges(plan, &served_ranges) {
+            unsaved.remove(&(stream, range));
+            mark_saved(stream, &range);
         }
         let mut unsaved = Vec::from_iter(unsaved.into_values());
         while plan.is_available && !unsaved.is_empty() {
@@ -220,6 +232,9 @@ impl Fetcher {
             let batch = Vec::from_iter(batch.cloned());
             let record_count = batch.len();
             if !self.repair_records(batch).await {
+                // The plan can lack the view of a slow replica, which may hold these records.
+                self.read_other_replicas(plan, &unsaved, &mut served_ranges).await;
+                list_quorum_ranges(plan, &served_ranges).iter().for_each(|(stream, range)| mark_saved(*stream, range));
                 break;
             }
             for record in unsaved.drain(..record_count) {
@@ -227,6 +242,30 @@ impl Fetcher {
             }
         }
         saved_starts
+    }
+
+    /// Adds to `served_ranges` what each live replica that has served nothing of a stream holds of `records`.
+    async fn read_other_replicas(&self, plan: &RobotPlan, records: &[StoredRecord], served_ranges: &mut ServedRanges) {
+        let nodes = plan.replica_sets.iter().flatten().filter(|node| self.shards.cluster.control.is_node_live(**node));
+        let mut nodes = BTreeSet::from_iter(nodes.copied());
+        for (&stream, ranges) in served_ranges {
+            let summaries = records.iter().map(StoredRecord::get_summary).filter(|summary| summary.stream == stream);
+            let needed: SequenceSet = summaries.map(|summary| summary.range.sequences).collect();
+            let senders = BTreeSet::from_iter(ranges.iter().map(|(node, _)| *node));
+            for node in Vec::from_iter(nodes.difference(&senders).copied()) {
+                let mut sequences = needed.clone();
+                while !sequences.is_empty() {
+                    let Some(page) = self.read_page(&mut [node], stream, sequences).await else {
+                        // A replica that hangs costs one timeout, whatever the number of streams.
+                        nodes.remove(&node);
+                        break;
+                    };
+                    let served = page.records.iter().filter(|record| !record.is_tombstone());
+                    ranges.extend(served.map(|record| (node, record.get_summary().range)));
+                    sequences = page.remainder;
+                }
+            }
+        }
     }
 
     /// Returns `records`, which one of `holders` has served, without their expired payloads.
