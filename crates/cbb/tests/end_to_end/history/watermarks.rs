@@ -76,7 +76,9 @@ async fn robot_is_covered_once_its_slowest_source_has_passed_the_window() {
     camera.advance_watermark(robot.get_monotonic_time());
     archive_everything(&cluster).await;
     cluster.run("retention set --other-types --max-age 1s").await.assert_success();
-    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    // The extent ages from its last record, which the running robot has sent just before the archiving.
+    let has_deleted = async || (run_job(&cluster, "retention apply", "deleted_entries").await > 0).then_some(());
+    wait_until("retention has deleted entries", has_deleted).await;
     assert_coverage(&cluster, &window, &[]).await;
 
     let (frame, time) = (
