@@ -51,8 +51,10 @@ pub(crate) struct Fencing {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Placement {
     Durable,
-    /// The node is not a replica, or it knows a later epoch than the coordinator.
+    /// The node is not a replica, or cannot confirm writes of the shard yet.
     Fenced,
+    /// The node knows this epoch of the shard, and the coordinator does not.
+    Superseded(u64),
     /// The record ends inside archived entries, and the archive is unavailable for the comparison.
     NeedsArchive,
 }
@@ -144,14 +146,16 @@ impl Context {
         let mut placements = Vec::with_capacity(records.len());
         records.retain(|record| {
             let robot = record.get_summary().stream.robot;
-            let is_accepted = !removed_robots.contains(&robot)
+            let shard = state.get_robot_shard(robot);
+            let later_epoch = shard.map(|shard| shard.epoch).filter(|epoch| *epoch > coordinator_version);
+            let is_accepted = later_epoch.is_none()
+                && !removed_robots.contains(&robot)
                 && !self.mesh.is_removed()
-                && state.get_robot_shard(robot).is_some_and(|shard| {
-                    shard.epoch <= coordinator_version
-                        && shard.replicas.contains(&self.node_id)
-                        && self.has_recovered_fences(&state, shard)
+                && shard.is_some_and(|shard| {
+                    shard.replicas.contains(&self.node_id) && self.has_recovered_fences(&state, shard)
                 });
-            placements.push(if is_accepted { Placement::Durable } else { Placement::Fenced });
+            let refusal = later_epoch.map_or(Placement::Fenced, Placement::Superseded);
+            placements.push(if is_accepted { Placement::Durable } else { refusal });
             is_accepted
         });
         let insertion = self.submit_records(records, priority);

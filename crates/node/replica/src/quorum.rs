@@ -1,11 +1,11 @@
 //! Writes verified records to the replicas of their shards, and waits for a write quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_control_state::{ControlState, Nodes, QUORUM_SIZE, ReplicaSet};
+use cbb_control_state::{ControlState, Nodes, QUORUM_SIZE, ReplicaSet, Shard};
 use cbb_format::{NodeId, StoredRecord};
 use cbb_protocol::{Rpc, TrafficClass, collect_replies};
 use cbb_storage::Priority;
@@ -30,8 +30,6 @@ const FORWARD_HEDGE_DELAY: Duration = Duration::from_millis(300);
 pub enum WriteError {
     #[error("node {0} is not a replica of the robot's shard")]
     NotReplica(NodeId),
-    #[error("the shard's previous replicas are not fenced yet")]
-    NotFenced,
     #[error("fewer than {QUORUM_SIZE} replicas in different failure domains saved the segment: {0}")]
     NoQuorum(String),
     #[error("the archive cannot confirm that the segment is a duplicate")]
@@ -78,7 +76,7 @@ pub(crate) fn start(context: &Arc<Context>) {
             context.wait_for_version(request.version).await;
             let records =
                 StoredRecord::parse_all(&attachment).map_err(|error| WriteError::NoQuorum(error.to_string()))?;
-            let write = context.write_records(records, Priority::Live).await;
+            let write = context.write_records(records, Priority::Live);
             let mut result = Ok(());
             let stragglers = write.wait_for_quorums(|_, outcome| result = result.clone().and(outcome)).await;
             context.tasks.spawn(stragglers);
@@ -126,6 +124,21 @@ struct Target {
 }
 
 impl Target {
+    /// Returns the indexes of the records that the replica has refused for a later epoch and that `is_selected`
+    /// accepts, by that epoch.
+    fn group_superseded_indexes(&self, mut is_selected: impl FnMut(usize) -> bool) -> BTreeMap<u64, Vec<usize>> {
+        let placements = self.confirmation.iter().flat_map(|confirmation| &confirmation.placements);
+        let mut groups = BTreeMap::<u64, Vec<usize>>::new();
+        for (&index, placement) in self.record_indexes.iter().zip(placements) {
+            if let Placement::Superseded(epoch) = placement
+                && is_selected(index)
+            {
+                groups.entry(*epoch).or_default().push(index);
+            }
+        }
+        groups
+    }
+
     fn find_placement(&self, record_index: usize) -> Option<Placement> {
         let position = self.record_indexes.binary_search(&record_index).ok()?;
         self.confirmation.as_ref()?.placements.get(position).copied()
@@ -137,6 +150,8 @@ pub(crate) struct PendingWrite {
     context: Arc<Context>,
     /// The failure domains of the targets, as of the start of the write.
     nodes: Nodes,
+    records: Vec<StoredRecord>,
+    priority: Priority,
     targets: Vec<Target>,
     replies: FuturesUnordered<BoxFuture<'static, (usize, Result<Confirmation, String>)>>,
     /// For each record, `Ok` while it waits for a quorum, or the reason that it was not sent.
@@ -156,15 +171,29 @@ impl PendingWrite {
                 on_outcome(index, admission);
             }
         }
-        let mut causes = Vec::new();
-        while is_waiting.contains(&true)
-            && let Some((target_index, reply)) = self.replies.next().await
-        {
+        let (mut causes, mut rewrites, mut rewritten_indexes) = (Vec::new(), FuturesUnordered::new(), BTreeSet::new());
+        while is_waiting.contains(&true) {
+            let (target_index, reply) = tokio::select! {
+                biased;
+                Some(reply) = self.replies.next() => reply,
+                Some(outcomes) = rewrites.next() => {
+                    for (index, outcome) in Vec::into_iter(outcomes) {
+                        if std::mem::take(&mut is_waiting[index]) {
+                            on_outcome(index, outcome);
+                        }
+                    }
+                    continue;
+                }
+                else => break,
+            };
             let target = &mut self.targets[target_index];
             match reply {
                 Ok(confirmation) => target.confirmation = Some(confirmation),
                 Err(cause) => causes.push(format!("node {}: {cause}", target.node)),
             }
+            let superseded =
+                target.group_superseded_indexes(|index| is_waiting[index] && rewritten_indexes.insert(index));
+            rewrites.extend(superseded.into_iter().map(|(epoch, indexes)| self.rewrite_records(epoch, indexes)));
             let targets = Vec::from_iter(self.targets.iter().filter(|target| self.has_valid_confirmation(target)));
             for (index, is_waiting) in is_waiting.iter_mut().enumerate().filter(|(_, is_waiting)| **is_waiting) {
                 let holders = targets.iter().filter(|target| target.find_placement(index) == Some(Placement::Durable));
@@ -183,7 +212,28 @@ impl PendingWrite {
                 if causes.is_empty() { "its replicas changed or restarted".to_owned() } else { causes.join("; ") };
             on_outcome(index, Err(WriteError::NoQuorum(cause)));
         }
-        self.replies.for_each(|_| async {})
+        futures::future::join(self.replies.count(), rewrites.count()).map(drop)
+    }
+
+    /// Writes the records at `indexes` again in `epoch`, as their robots would after a refusal. That refusal could
+    /// otherwise wait for the timeout of a dead replica. No confirmation of this write counts for the new one.
+    fn rewrite_records(
+        &self,
+        epoch: u64,
+        indexes: Vec<usize>,
+    ) -> BoxFuture<'static, Vec<(usize, Result<(), WriteError>)>> {
+        let (context, priority) = (self.context.clone(), self.priority);
+        let records = Vec::from_iter(indexes.iter().map(|index| self.records[*index].clone()));
+        Box::pin(async move {
+            let mut outcomes = Vec::new();
+            if context.wait_for_version(epoch).await.version >= epoch {
+                let write = context.write_records(records, priority);
+                let stragglers =
+                    write.wait_for_quorums(|index, outcome| outcomes.push((indexes[index], outcome))).await;
+                context.tasks.spawn(stragglers);
+            }
+            outcomes
+        })
     }
 
     /// A node that has restarted since it confirmed may have lost its disk and already listed its peers, so that
@@ -226,58 +276,76 @@ impl Context {
         Box::pin(async move { call.await.map_err(|error| error.to_string())?.0 })
     }
 
-    /// Sends each record to its three replicas, of which this node must be one.
-    pub async fn write_records(self: &Arc<Self>, records: Vec<StoredRecord>, priority: Priority) -> PendingWrite {
-        let state = self.control.get_state();
-        let get_shard = |record: &StoredRecord| {
-            state
-                .get_robot_shard(record.get_summary().stream.robot)
-                .filter(|shard| shard.replicas.contains(&self.node_id))
-        };
-        let shards: Vec<_> = records.iter().map(get_shard).collect();
-        let unfenced_shards: BTreeMap<_, _> = shards
-            .iter()
-            .flatten()
-            .filter(|shard| !self.is_shard_fenced(shard))
-            .map(|shard| (shard.id, *shard))
-            .collect();
-        futures::future::join_all(unfenced_shards.values().map(|shard| self.fence_shard(shard))).await;
+    fn send_records<'a>(
+        self: &Arc<Self>,
+        node: NodeId,
+        version: u64,
+        records: impl Iterator<Item = &'a StoredRecord>,
+        priority: Priority,
+    ) -> BoxFuture<'static, Result<Confirmation, String>> {
+        match priority {
+            _ if node == self.node_id => self.confirm_records(version, records.cloned().collect(), priority),
+            Priority::Live => self.replicate::<true>(node, version, encode_records(records)),
+            Priority::Bulk => self.replicate::<false>(node, version, encode_records(records)),
+        }
+    }
 
-        let mut indexes_by_node = BTreeMap::<NodeId, Vec<usize>>::new();
-        let admit_record = |(index, shard): (usize, &Option<&Arc<cbb_control_state::Shard>>)| {
+    /// Sends each record to its three replicas, of which this node must be one. The records of a shard whose previous
+    /// replicas are not fenced are sent after that fence, and the other records do not wait for them.
+    pub fn write_records(self: &Arc<Self>, records: Vec<StoredRecord>, priority: Priority) -> PendingWrite {
+        let state = self.control.get_state();
+        let (mut fences, mut target_indexes) = (BTreeMap::new(), BTreeMap::<_, Vec<usize>>::new());
+        let admit_record = |(index, record): (usize, &StoredRecord)| {
+            let shard = state.get_robot_shard(record.get_summary().stream.robot);
+            let shard = shard.filter(|shard| shard.replicas.contains(&self.node_id));
             let shard = shard.ok_or(WriteError::NotReplica(self.node_id))?;
-            if !self.is_shard_fenced(shard) {
-                return Err(WriteError::NotFenced);
+            let unfenced_shard = (!self.is_shard_fenced(shard)).then_some(shard.id);
+            if unfenced_shard.is_some() {
+                fences.entry(shard.id).or_insert_with(|| self.clone().wait_for_fence(shard.clone()).boxed().shared());
             }
-            shard.replicas.iter().for_each(|node| indexes_by_node.entry(*node).or_default().push(index));
+            // The peers come first, so that their writes overlap the local one.
+            for node in shard.replicas {
+                target_indexes.entry((unfenced_shard, node == self.node_id, node)).or_default().push(index);
+            }
             Ok(())
         };
-        let admissions: Vec<_> = shards.iter().enumerate().map(admit_record).collect();
+        let admissions = records.iter().enumerate().map(admit_record).collect();
 
+        let (context, nodes, version) = (self.clone(), state.nodes.clone(), state.version);
         let mut write = PendingWrite {
-            context: self.clone(),
-            nodes: state.nodes.clone(),
+            context,
+            nodes,
+            records,
+            priority,
             targets: Vec::new(),
             replies: FuturesUnordered::new(),
             admissions,
         };
-        let local_indexes = indexes_by_node.remove(&self.node_id).unwrap_or_default();
-        for (peer, record_indexes) in indexes_by_node {
-            let attachment = encode_records(record_indexes.iter().map(|index| &records[*index]));
-            write.add_target(peer, record_indexes, || match priority {
-                Priority::Live => self.replicate::<true>(peer, state.version, attachment),
-                Priority::Bulk => self.replicate::<false>(peer, state.version, attachment),
-            });
+        for ((unfenced_shard, _, node), record_indexes) in target_indexes {
+            let announced_incarnation = self.fencing.get_incarnation(node);
+            let records = record_indexes.iter().map(|index| &write.records[*index]);
+            let reply = match unfenced_shard {
+                None => self.send_records(node, version, records, priority),
+                Some(shard) => {
+                    let (context, fence, records) =
+                        (self.clone(), fences[&shard].clone(), Vec::from_iter(records.cloned()));
+                    Box::pin(async move {
+                        fence.await?;
+                        context.send_records(node, version, records.iter(), priority).await
+                    })
+                }
+            };
+            let target_index = write.targets.len();
+            write.targets.push(Target { node, record_indexes, announced_incarnation, confirmation: None });
+            write.replies.push(reply.map(move |reply| (target_index, reply)).boxed());
         }
-        let admitted_records = records
-            .into_iter()
-            .zip(&write.admissions)
-            .filter_map(|(record, admission)| admission.is_ok().then_some(record))
-            .collect();
-        write.add_target(self.node_id, local_indexes, || {
-            self.confirm_records(state.version, admitted_records, priority)
-        });
         write
+    }
+
+    async fn wait_for_fence(self: Arc<Self>, shard: Arc<Shard>) -> Result<(), String> {
+        self.fence_shard(&shard).await;
+        let describe_failure = || format!("the previous replicas of shard {} are not fenced yet", shard.id);
+        self.is_shard_fenced(&shard).then_some(()).ok_or_else(describe_failure)
     }
 
     /// Saves verified records of any shards, through one replica of each.
@@ -309,19 +377,5 @@ impl Context {
             replies.pop().expect("each call has a result").1
         };
         futures::future::try_join_all(groups.into_iter().map(save_group)).await.map(drop)
-    }
-}
-
-impl PendingWrite {
-    fn add_target(
-        &mut self,
-        node: NodeId,
-        record_indexes: Vec<usize>,
-        send: impl FnOnce() -> BoxFuture<'static, Result<Confirmation, String>>,
-    ) {
-        let target_index = self.targets.len();
-        let announced_incarnation = self.context.fencing.get_incarnation(node);
-        self.targets.push(Target { node, record_indexes, announced_incarnation, confirmation: None });
-        self.replies.push(send().map(move |reply| (target_index, reply)).boxed());
     }
 }

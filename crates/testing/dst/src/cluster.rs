@@ -46,6 +46,8 @@ pub struct Server {
     /// Whether the operator keeps the node from starting.
     is_switched_off: bool,
     pub is_removal_requested: bool,
+    /// Lines of TOML that the next process reads before `node.toml`.
+    pub extra_settings: &'static str,
 }
 
 /// A copy of everything that a node's machine stores.
@@ -66,7 +68,11 @@ pub fn open_private_backend(disk: &MemoryFileSystem) -> Backend {
 }
 
 pub fn parse_node_config() -> NodeConfig {
-    NodeConfig::parse(NODE_CONFIG, Path::new("/node")).expect("node.toml is valid")
+    parse_node_config_with("")
+}
+
+fn parse_node_config_with(extra_settings: &str) -> NodeConfig {
+    NodeConfig::parse(&format!("{extra_settings}\n{NODE_CONFIG}"), Path::new("/node")).expect("node.toml is valid")
 }
 
 impl Server {
@@ -74,7 +80,7 @@ impl Server {
     pub fn start_process(&mut self) -> (Platform, NodeConfig) {
         // If a fault fails this, it also fails the process.
         let _ = self.machine.disk.create_directories(Path::new("/node"));
-        let (platform, mut config) = (self.machine.start_process(), parse_node_config());
+        let (platform, mut config) = (self.machine.start_process(), parse_node_config_with(self.extra_settings));
         config.archive.injected_backend = Some(match self.services.archive.clone() {
             Some(disk) => {
                 let link = Some(self.machine.fabric.create_link(self.machine.host, ARCHIVE_HOST));
@@ -230,6 +236,7 @@ pub async fn start_servers(
             process: None,
             is_switched_off: false,
             is_removal_requested: false,
+            extra_settings: "",
         });
     }
     servers.iter_mut().for_each(Server::start);

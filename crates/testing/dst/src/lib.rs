@@ -3,6 +3,8 @@
 //!
 //! A run is a function of its seed. `docs/testing.md` lists the faults and the checks.
 
+#[cfg(test)]
+mod acknowledgement_delays;
 mod act_checks;
 mod administration;
 mod audit;

@@ -299,7 +299,7 @@ async fn save_uploads(
             Err(error) => upload.refuse(context, context.create_unavailable_refusal(error.to_string())),
         }
     };
-    let stragglers = context.write_records(records, priority).await.wait_for_quorums(answer_upload).await;
+    let stragglers = context.write_records(records, priority).wait_for_quorums(answer_upload).await;
     if class == UploadClass::Backlog {
         context.platform.scheduler.set_backlog_delay(started_at.elapsed());
     }
