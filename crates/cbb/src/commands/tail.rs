@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -93,6 +94,25 @@ fn write_cursor(path: &Path, cursor: &str) -> anyhow::Result<()> {
         .map_err(|error| BadInput::new(format!("cannot write --cursor-file {}: {error}", path.display())).into())
 }
 
+/// Returns the last byte of stdout, if stdout is a readable regular file with content.
+fn read_last_output_byte() -> Option<u8> {
+    // The shell opens the descriptor for writing only, so the file is opened again.
+    const STDOUT_PATH: &str = "/dev/stdout";
+    let offset = std::fs::metadata(STDOUT_PATH).ok().filter(std::fs::Metadata::is_file)?.len().checked_sub(1)?;
+    let mut bytes = [0];
+    std::fs::File::open(STDOUT_PATH).ok()?.read_exact_at(&mut bytes, offset).ok()?;
+    Some(bytes[0])
+}
+
+/// Ends a partial last line of stdout, which SIGKILL or a full disk leaves in a file. Otherwise the first event of
+/// this process would continue that line, and no parser could read the event.
+fn terminate_partial_line() -> io::Result<()> {
+    match read_last_output_byte() {
+        None | Some(b'\n') => Ok(()),
+        Some(_) => writeln!(io::stdout()),
+    }
+}
+
 /// Writes batches to stdout.
 struct Printer {
     format: Format,
@@ -143,6 +163,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let mut printer = Printer { format, shows_site: site.is_none(), table: None };
     let request = StreamRequest { site, robots, types, fields, urgent, from, cursor };
     let mut reader = StreamReader::new(context.create_client()?, request, exit_when_idle);
+    terminate_partial_line()?;
 
     let (mut status, mut cursor_time, mut delay_warning_time) = (ExitStatus::Success, None::<Instant>, None);
     loop {

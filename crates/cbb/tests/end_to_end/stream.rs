@@ -127,6 +127,26 @@ async fn prints_matching_events_with_the_fields_of_a_query() {
 }
 
 #[tokio::test]
+async fn appended_events_do_not_continue_a_partial_line() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let mut tail = RunningTail::start(&cluster, "cursor", "").await;
+    let receipt = record_event(&cluster, "cart", json!({"type": "collision"})).await;
+    tail.read_until(std::slice::from_ref(&receipt)).await;
+    let path = cluster.get_path("events.jsonl");
+    for content in ["", "{}\n", "{}\n{\"robot\":\"ca"] {
+        std::fs::write(&path, content).unwrap();
+        let arguments = "tail --format jsonl --from 2020-01-01T00:00:00Z --exit-when-idle 0".split_whitespace();
+        let output = std::fs::File::options().append(true).open(&path).unwrap();
+        assert!(cluster.build_command(arguments).stdout(output).status().await.unwrap().success());
+        let text = std::fs::read_to_string(&path).unwrap();
+        let lines = Vec::from_iter(text.lines());
+        let (last_line, earlier_lines) = lines.split_last().unwrap();
+        assert_eq!(earlier_lines, Vec::from_iter(content.lines()));
+        assert_eq!(serde_json::from_str::<Value>(last_line).unwrap()["hash"], receipt["hash"]);
+    }
+}
+
+#[tokio::test]
 async fn refuses_bad_input() {
     let (cluster, other) = tokio::join!(start_with_robots("", &["cart"]), TestCluster::start());
     cluster.run("site create yard").await.assert_success();
