@@ -51,3 +51,33 @@ A profile with 80 readers was flat: no function of the project had more than 1.3
 
 In the deterministic simulation, 200 ordinary and recovery seeds and 16 extended ones ran with three readers each. They checked 3.4 million
 first deliveries, with 199 gaps and 94 delayed batches, and found no violation.
+
+## An independent check
+
+A model that wrote none of the stream checked the promises of the docs on clusters of three node processes. Scripts recorded each hash
+that an agent reported as saved, and compared those with the lines of readers that had cursor files. Some readers got SIGKILL every 0.05 to 3 s.
+
+| Case | Result |
+|---|---|
+| Four agents, while each node was killed, each was paused for 8 s, and all were restarted twice | Four readers with three filters missed none of their matches among 9,554 events, and printed no other. Three of the readers were killed 202 times in all |
+| Backlog, a salvaged unsealed tail, and forks with shorter, longer and concurrent branches, also with a node down | None of 1,148 events was missing. A fork repeats its chain: one reader got 1,758 repeats of 910 events |
+| Retention of payloads, then of entries | `redacted` events without `--field`. Otherwise one gap, once, with the sequences and exit status 3 |
+| A rollback, then `cbb node import` of the later disks | Cursors from before the events, and an earlier `--from`, got all 40. A stream that started after the rollback got none |
+| `curl` with `Last-Event-ID` on each node; roles; site scope across two moves; an administrator's cursor with a scoped token | As documented |
+| A revoked token | The reader exited 1 after 0.4 s, without any later event |
+| A reader that did not read 5,000 events of 4 kB | Another reader's delay was 1.2 to 2.0 s. The stalled reader got every event afterwards |
+| A damaged cursor file, a closed pipe, a full disk | The cursor passed no unwritten event |
+
+The import is no defect. Those events were saved before that stream started, and a stream promises the events that are saved after its start.
+
+The finds were these:
+
+- **SIGKILL left a partial line in an output file**, in 6 of 8 kills that were aimed at a batch of 4 MB. The next process continued that line. If the
+  partial line is the batch's first, its event is then on no line that parses. `cbb tail` now ends the line first. It does not truncate a file that it does not own.
+- **A rollback of only events is no gap for a cursor from before the snapshot**, in 5 of 5 runs without an archive. The reader missed 20 acknowledged
+  events and printed nothing, although the robot's return had caused a `recorder_loss` finding. With an archive, or with a robot that had seen a later control state, the gap was reported.
+  This is open. A fix needs the cursor to count the reported findings, and a rule for the findings of robots that have been in other sites.
+- **An empty cursor file starts a new stream**, which the docs did not say. It stays so, because `mktemp` creates such a file and `cbb tail` never does.
+
+The test `no_route_discloses_another_site` is as strict as before. It reads every other route to its end, and the stream until it has caught up, and it has one more query.
+The check did not cover shard moves, restores, the gaps `absent` and `log_unreadable`, the Python iterator or the limits.
