@@ -28,16 +28,21 @@ The HTTP limits stay, because they apply to every route before a request is pars
 - A site without a shard of its own had no arbiter, and so no limit. It now uses the replicas of all sites.
 
 **Measurements.** `many-readers.toml` at a quarter of its robots, with 12 nodes and the simulator on two cores; 240 exports of 32 MB are offered. The machine's load was about 100, each row is one run, and the
-runs were not simultaneous, so the times are rough. Each audit passed.
+runs were not simultaneous, so the times are rough. Each finished audit passed.
 
 | Version | Answered; refused | Median from the scheduled time | Mean time of an admitted export |
 |---|---|---|---|
 | Before | 25; 62. The others were late, and never started | 112 s | 44 s |
 | 8 slots of the site | 39; 168 | 41 s | 25 s |
 | 2 slots | 34; 205 | 29 s | 12 s |
+| The last version: 3 slots, and the hedge to a second arbiter | 25; 206 | 94 s | 45 s |
 | One export every 4 s | 5; 0 | 5.8 s | 3.7 s |
 
 Further slots mainly lengthened each export, so a site has at most three for each core of its arbiter. The targets, 90% of capacity and three times the idle time, are not shown by these runs.
+
+**The last version is no better than the old code in its one finished run**, and an earlier run of it did not end within 200 s. The rows with 8 and 2 slots had the timeout of 300 ms and no hedge. Twenty-five exports
+of 45 s mean about ten at once, for three slots. So the limit probably leaks: a starved arbiter misses the hedge delay or the timeout, and queries proceed with the second arbiter's slot or with none.
+That is not confirmed, because no counter records it, and the machine's load varied. The next step is to count those queries, and to refuse them while the arbiter is live and has recently reported a queue.
 
 **Costs.** A site runs at most 8 queries at once by default, where three nodes ran up to 24. An export holds its slots while it waits for a witness. A query that one node refuses for its own limit
 reaches another node 2 to 3 s later, and no longer at once.
