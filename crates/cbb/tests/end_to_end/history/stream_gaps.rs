@@ -78,17 +78,44 @@ async fn cursor_from_before_a_restore_names_the_loss_and_continues() {
     assert_gap_and_later_event(&cluster).await;
 }
 
+fn save_snapshot(directory: &Path) {
+    copy_files(directory, &directory.with_extension("old"));
+}
+
+fn restore_snapshot(directory: &Path) {
+    std::fs::remove_dir_all(directory).unwrap();
+    std::fs::rename(directory.with_extension("old"), directory).unwrap();
+}
+
 #[tokio::test]
 async fn cursor_reveals_a_rollback_that_the_cluster_cannot_see() {
     let cluster = start_with_robots(NO_ARCHIVE, &["cart", "door"]).await;
-    restart_nodes(&cluster, |directory| copy_files(directory, &directory.with_extension("old"))).await;
+    restart_nodes(&cluster, save_snapshot).await;
     advance_cursor(&cluster).await;
-    restart_nodes(&cluster, |directory| {
-        std::fs::remove_dir_all(directory).unwrap();
-        std::fs::rename(directory.with_extension("old"), directory).unwrap();
+    restart_nodes(&cluster, restore_snapshot).await;
+    assert_gap_and_later_event(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the stream reports no gap for a recorder_loss finding")]
+async fn known_issue_cursor_from_before_a_snapshot_omits_a_loss_that_only_a_robot_reveals() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["door"]).await;
+    record_event(&cluster, "door", json!({"type": "first"})).await;
+    RunningTail::start(&cluster, "cursor", "").await.kill().await;
+    restart_nodes(&cluster, save_snapshot).await;
+    record_event(&cluster, "door", json!({"type": "lost"})).await;
+    restart_nodes(&cluster, restore_snapshot).await;
+    // Without this file, the robot presents no later control state, as after a rollback of only events.
+    std::fs::remove_file(cluster.get_path("door/position")).unwrap();
+    wait_until("the loss has a finding", async || {
+        record_event(&cluster, "door", json!({"type": "later"})).await;
+        let findings = cluster.run("findings --format json").await.parse_json();
+        list_field(&findings["findings"], "kind").contains(&"recorder_loss").then_some(())
     })
     .await;
-    assert_gap_and_later_event(&cluster).await;
+    let (types, status, _) = resume_tail(&cluster, "--type lost").await;
+    assert!(status == 0 || status == 3, "cbb tail exited {status}");
+    assert!(status == 3 || !types.is_empty(), "the stream reports no gap for a recorder_loss finding");
 }
 
 #[tokio::test]
