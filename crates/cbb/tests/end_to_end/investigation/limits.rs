@@ -46,9 +46,11 @@ async fn answers_while_more_stalled_readers_wait_than_fit_in_memory() {
 #[tokio::test]
 async fn refuses_only_what_exceeds_memory_and_spill_files_together() {
     let (cluster, request) = start_with_events("[query]\nmemory_mib = 2\nspill_mib = 1").await;
-    let selection = format!("--site plant --from {} --to {}", request.selection.from, request.selection.to);
+    // A search reads the whole record of its match, and the size of a burst's records depends on the agent's speed.
+    record_event(&cluster, "cart", json!({"type": "scan", "payload": "obstacle"})).await;
+    let selection = format!("--site plant --from {} --to {}", request.selection.from, Timestamp::now());
     cluster.run(&format!("export {selection} --output large.cbb")).await.assert_error(2, "raise query.spill_mib");
-    let found = cluster.run(&format!("search {selection} --text 19999 --format json")).await.parse_json();
+    let found = cluster.run(&format!("search {selection} --text obstacle --format json")).await.parse_json();
     assert_eq!(list_types(&found["events"]), ["scan"]);
 }
 
