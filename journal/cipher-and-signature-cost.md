@@ -43,3 +43,18 @@ aws-lc uses the VAES instructions only together with AVX-512. ring uses them wit
 The first plan was to replace aws-lc by ring. That would have doubled the cost of replication's records on a processor with AVX-512.
 So a connection uses ring only on x86-64 with VAES and without AVX-512, such as Zen 3. The handshake stays with aws-lc. The cost is a second
 cryptographic library in the x86-64 binary. Remove ring when aws-lc has a VAES kernel for AVX2.
+
+## On whole clusters
+
+`cbb bench scenarios/steady.toml --scale 0.5 --set run.duration_s=10` and `cbb bench scenarios/peak.toml --scale 0.06`, built with `--profile fast`, in three alternating runs on 32 cores without AVX-512.
+Each pair of columns is from one machine. 61ded675 precedes both changes. 81606bf8 has both, and the fewer calls of the stitcher, so their shares are not separated. Every audit was clean.
+
+| | bad920cf | 61ded675 | bad920cf | 81606bf8 |
+|---|---|---|---|---|
+| Steady, thousand events per core-second | 95.3; 97.1; 99.0 | 93.7; 96.5; 99.0 | 99.9; 113.0; 109.4 | 84.0; 121.3; 123.8 |
+| Peak, thousand events per core-second | 351; 343; 369 | 359; 412; 376 | 270; 427; 448 | 352; 414; 446 |
+| Peak, live p99 in ms | 141; 414; 256 | 141; 365; 143 | 430; 180; 205 | 197; 418; 705 |
+| Peak, investigation p99 in ms | 328; 252; 257 | 329; 242; 305 | 3,207; 214; 197 | 1,808; 369; 772 |
+
+The steady median gains 11%. The first run of each commit on the second machine waited 30 to 42 s for the host's processors. The peak shows no gain, and no peak run of 81606bf8 met both latency limits.
+Whether that is noise of the shared disk or a regression is not traced. On 61ded675, the robots of the steady load sent 0.3% more bytes than on bad920cf.

@@ -1,6 +1,6 @@
 # Credit in place of refusal
 
-**State: built, and not merged.** The code, its tests and its manual are in commit `c112a710`, on the branch `credit-queue`. Before a merge:
+**State: built, and not merged.** The code, its tests and its manual are in commit `c112a710`, which is in the history without its changes. Before a merge:
 
 - The simulation's extended seed 13 fails there. Two routes, asked before and after archiving, give different bounds for a robot with an unclean restart. It is not known whether the change causes that or only exposes it.
 - The end-to-end tests have not run on the final code, and its last rebase has not been compiled.

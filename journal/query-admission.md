@@ -1,6 +1,6 @@
 # Admitting a query once, for the whole cluster
 
-**State.** This design is built and not merged. It was tested only together with the hedging against slow nodes, which is not merged either. The branch `readers-admission` has it alone.
+**State.** This design is built and not merged. It was tested only together with the hedging against slow nodes, which is not merged either. Commit 3ee229d4 has it alone, and f61a9849 has both.
 
 **Problem.** With more exports than capacity on 48 nodes, goodput collapsed. Each node admitted queries by its own limit, although all read the same few replicas.
 A busy replica then refused a lookup, after the audit entry and part of the work. The client tried every other node at once, and each attempt did that work again.

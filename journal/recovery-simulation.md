@@ -87,6 +87,20 @@ of ids for recorder robots was rejected, because replaying an earlier Raft log m
 The 740 seeds 0 to 639, 660 to 739 and 760 to 779 ended, 185 of them recovery seeds, and none failed. On that build, 14 of 15 seeds that had failed on earlier
 builds passed; seeds shift between builds, so that is weak evidence. Seed 3539 lacked an `after_revocation` mark, and the build was without the marks by branch of d03f4c86.
 
+On 61ded675, with every fix of [the traced seeds](open-recovery-seeds.md), the recovery seeds from 3 to at least 6,063 ran, which are over 1,500. These 14 failed, and none is traced. Replay them on that commit, since seeds shift.
+
+| Failure | Seeds |
+|---|---|
+| A stranded event is missing, and no span names it | 3995 |
+| An event is missing, and its spans are only `fork` and `unclean_restart` or `backlog_pending` | 311, 2963, 2987 |
+| An expired payload is served, in parts | 5487 |
+| An event from before a revocation is marked | 3207, 4051 |
+| A false `invalid_segment` finding: the chain "belongs to another robot" | 3891 |
+| `recorder_loss` outlasts the import of every disk | 1367, 2691, 3491, 6063 |
+| A range is in no checkpoint that the witness has cosigned | 2439, 4039 |
+
+Replaying the failures of an earlier sweep had suggested that all were fixed. It was a wrong guess: the rate fell from 2.5% to 0.9%.
+
 Extended seed 21 was reported to hang. On e5f1f1b5 it ends after 9 s of CPU, and the extended seeds 0 to 39 pass. The cause is unknown. One candidate is in the simulator,
 and was only read: a blocking job starts only while the runtime is idle, so dropping the runtime after a panic of the schedule can wait for such a job for ever.
 
