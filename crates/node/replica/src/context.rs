@@ -13,7 +13,7 @@ use crate::findings::Reporter;
 use crate::ingest::Ingest;
 use crate::recorder_chain::RecorderChains;
 use crate::repair::Repair;
-use crate::scheduler::{LiveAdmission, Quotas};
+use crate::scheduler::{LiveAdmission, Quotas, SiteBudgets};
 use crate::time::TimeSource;
 use crate::{ReplicaOptions, Stats};
 
@@ -31,7 +31,8 @@ pub(crate) struct Context {
     pub digest_secret: u64,
     pub time: TimeSource,
     pub fencing: Fencing,
-    pub live_admission: Arc<LiveAdmission>,
+    pub live_admission: LiveAdmission,
+    pub site_budgets: SiteBudgets,
     pub quotas: Quotas,
     pub ingest: Ingest,
     pub repair: Repair,

@@ -14,7 +14,7 @@ pub struct ReplicaOptions {
     pub clock_error_bound: Duration,
     /// How long a live segment that is not urgent may wait for others to share its batch.
     pub live_batch_interval: Duration,
-    /// The most live bytes that may be in progress before robots are throttled.
+    /// The most live bytes that may be in progress before segments wait in a queue.
     pub live_budget_bytes: usize,
     /// The other classes yield while a live segment is later than the fastest recent one by this much.
     pub tolerated_delay: Duration,

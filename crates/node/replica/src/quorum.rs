@@ -19,7 +19,7 @@ use crate::fencing::Placement;
 
 const LIVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The peers of an overloaded node are slow too, and a timeout wastes their work and closes the connection.
-const THROTTLED_LIVE_TIMEOUT: Duration = Duration::from_secs(10);
+const OVERLOADED_LIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const BULK_TIMEOUT: Duration = Duration::from_secs(20);
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a remote coordinator is awaited before the next is asked too. A paused node counts as live for longer.
@@ -267,7 +267,7 @@ impl Context {
         attachment: Vec<Bytes>,
     ) -> BoxFuture<'static, Result<Confirmation, String>> {
         let timeout = match IS_LIVE {
-            true if self.live_admission.is_throttling() => THROTTLED_LIVE_TIMEOUT,
+            true if self.live_admission.is_overloaded() => OVERLOADED_LIVE_TIMEOUT,
             true => LIVE_TIMEOUT,
             false => BULK_TIMEOUT,
         };

@@ -53,7 +53,8 @@ impl Replica {
             node_id: mesh.get_node_id(),
             incarnation: platform.generate_random(),
             digest_secret: control.get_state().fleet.get_digest_secret(),
-            live_admission: LiveAdmission::new(options.live_budget_bytes).into(),
+            live_admission: LiveAdmission::new(options.live_budget_bytes),
+            site_budgets: Default::default(),
             quotas: Default::default(),
             platform,
             mesh,
@@ -122,9 +123,9 @@ impl Replica {
         replicas.into_iter().filter(|node| control.is_node_live(*node)).min_by_key(is_unwritable)
     }
 
-    /// Whether the node has more live segments than it can save, and throttles its robots.
+    /// Whether the node has more live segments than it can save, and limits its robots' credit.
     pub fn is_overloaded(&self) -> bool {
-        self.0.live_admission.is_throttling()
+        self.0.live_admission.is_overloaded()
     }
 
     /// Waits some seconds while the node is overloaded. For periodic work whose cost grows with the number of robots.

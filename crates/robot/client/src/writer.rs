@@ -18,8 +18,6 @@ use crate::spool::{EncodedSegment, LivePriority, SEGMENT_TARGET_BYTES, SpoolDire
 
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const SOURCE_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// More than this at once is a burst, which is expedited only if it has an urgent event.
-const MAX_EXPEDITED_BYTES: u64 = 64 << 10;
 /// A spool without an unsaved entry accepts at least this much.
 const MIN_FREE_SAVED_SPOOL_BYTES: u64 = 1 << 10;
 
@@ -66,13 +64,7 @@ impl Schedule {
         }
         // A loss that finds no space stays counted for the next attempt.
         let _ = chain.record_loss(recording.spool_bytes);
-        let priority = if chain.has_urgent_event() {
-            LivePriority::Urgent
-        } else if chain.is_seal_due() && chain.get_unwritten_bytes() < MAX_EXPEDITED_BYTES {
-            LivePriority::Expedited
-        } else {
-            LivePriority::Normal
-        };
+        let priority = if chain.has_urgent_event() { LivePriority::Urgent } else { LivePriority::Normal };
         let mut is_period_over = now >= self.seal_at;
         if is_period_over && self.is_idle {
             chain.record_idle_entry(recording.spool_bytes);

@@ -68,7 +68,8 @@ pub enum RobotMessage {
         lane: Lane,
     },
     /// The frame's attachment is one segment that ends with a seal. A live segment that
-    /// `is_expedited` is not delayed to fill a batch; a backlog one is in a prioritized window.
+    /// `is_expedited` has an urgent event. It is not delayed to fill a batch, and has a share of its own in the node's
+    /// queue. A backlog one is in a prioritized window.
     Segment {
         is_expedited: bool,
     },
@@ -88,7 +89,7 @@ pub enum RobotMessage {
 pub enum Refusal {
     /// Sending the same bytes again cannot succeed.
     Invalid { cause: String },
-    /// This node is overloaded, has no quorum or has a bad disk. Another replica may accept it now.
+    /// This node has no quorum or has a bad disk. Another replica may accept it now.
     Unavailable { cause: String, retry_after_ms: u32 },
     /// The seal's key is not registered yet, or the robot's quota is used up. Other segments may be accepted.
     Deferred { cause: String, retry_after_ms: u32 },
@@ -100,13 +101,14 @@ pub fn describe_unknown_key(key_id: cbb_format::KeyId) -> String {
     format!("key_id={key_id} is not registered for this robot")
 }
 
-/// An overloaded node's limit on one robot's live segments, other than expedited ones.
+/// An overloaded node's limit on one robot's live segments. The robot may have one batch unanswered, which it merges
+/// into few segments, and one batch of urgent segments. Version 1 calls this `Throttle`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Throttle {
-    /// The mean time between two batches, each of which the robot merges into few segments. A batch also
-    /// waits for the answer to the last.
+pub struct LiveCredit {
+    /// Half of the time that a batch can expect to wait, which scales the robot's timeouts and periodic messages.
+    /// A robot of version 1 also keeps this time between two batches.
     pub interval_ms: u16,
-    /// The size of a batch. A larger one must be followed by a proportionally longer time.
+    /// The size of a batch, rounded up to a segment.
     pub batch_bytes: NonZeroU32,
 }
 
@@ -130,8 +132,9 @@ pub enum NodeMessage {
     Prioritize { window: TimeInterval },
     /// The node is closing the connection.
     Rejected { cause: String },
-    /// Replaces the limit on this live connection. It follows each `Time`, and the first message after a change.
-    Throttle(Option<Throttle>),
+    /// Replaces the credit of this live connection; `None` is unlimited. It follows each `Time`, and the first answer
+    /// after a change.
+    LiveCredit(Option<LiveCredit>),
     /// The robot should store `position` if it still has `replaced`, which the cluster has or has recorded as lost. With
     /// `is_other_history`, the epochs of earlier placements no longer count.
     Position { replaced: Vec<u8>, position: Vec<u8>, is_other_history: bool },

@@ -26,6 +26,8 @@ mod machine;
 mod network;
 mod objects;
 mod operator;
+#[cfg(test)]
+mod overload;
 mod panics;
 mod recovery;
 mod run;

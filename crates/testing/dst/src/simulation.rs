@@ -44,6 +44,8 @@ pub struct Setup {
     pub late_robot_count: usize,
     /// Whether there are two nodes in each of three failure domains. Otherwise each node has a failure domain of its own.
     pub has_shared_domains: bool,
+    /// Whether there are 60 robots on three nodes.
+    pub is_undersized: bool,
 }
 
 pub struct Simulation {
@@ -60,6 +62,8 @@ impl Simulation {
         let mut random = StdRng::seed_from_u64(seed);
         let (true_clock, fabric) = (TokioClock::new(START_TIME), Fabric::new(StdRng::from_rng(&mut random)));
         let (node_count, first_robot_count) = (random.random_range(3..=6), random.random_range(3..=5));
+        let (node_count, first_robot_count) =
+            if setup.is_undersized { (3, 60) } else { (node_count, first_robot_count) };
         let (node_count, domain_count) = if setup.has_shared_domains { (6, 3) } else { (node_count, node_count) };
         let robot_count = first_robot_count + setup.late_robot_count;
         let mut machines: Vec<_> = (0..node_count + robot_count)

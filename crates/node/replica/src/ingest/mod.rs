@@ -12,6 +12,7 @@ mod registration;
 mod revoked_copies;
 mod session;
 mod session_table;
+mod socket_turns;
 mod stored_proofs;
 mod unserved_backlog;
 mod verification;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 pub use self::imported_records::Trust;
 pub use self::pipeline::SubmitError;
+pub(crate) use self::pipeline::Upload;
 pub use self::session_table::ConnectedRobot;
 pub(crate) use self::stored_proofs::list_rotating_robots;
 use crate::context::Context;
@@ -27,6 +29,8 @@ use crate::context::Context;
 pub(crate) struct Ingest {
     pub sessions: session_table::SessionTable,
     pipelines: pipeline::Pipelines,
+    /// One for each live event loop.
+    socket_turns: Vec<socket_turns::SocketTurns>,
     pub unchecked_robots: stored_proofs::UncheckedRobots,
     proposals: proposals::Proposals,
     declarations: holes::UndecidedDeclarations,
@@ -39,6 +43,7 @@ impl Ingest {
         let ingest = Self {
             sessions: Default::default(),
             pipelines,
+            socket_turns: (0..event_loop_count).map(|_| Default::default()).collect(),
             unchecked_robots: Default::default(),
             proposals: Default::default(),
             declarations: Default::default(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{ChainId, ChainRange, RobotId, Segment, StoredRecord};
-use cbb_platform::{EventLoopKind, Permit, WorkClass, get_event_loop_index};
+use cbb_platform::{EventLoopKind, Permit, WorkClass};
 use cbb_protocol::robot::{NodeMessage, Refusal, describe_unknown_key};
 use cbb_storage::Priority;
 use futures::future::Either;
@@ -31,9 +31,6 @@ const INLINE_TIME_DIVISOR: u32 = 2;
 /// After its acknowledgement, backlog keeps its share of the budget for at most this long while the
 /// third replica writes it. Outrunning a healthy replica would only turn writes into costlier repairs.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
-/// Segments that find no quorum keep their turns this long. Their robots resend them, so a node that
-/// throttles would otherwise spend all of its time on verifying them.
-const FAILED_TURN_DURATION: Duration = Duration::from_secs(3);
 /// How long a robot keeps back a segment whose comparison needs an unavailable archive.
 const ARCHIVE_RETRY_MS: u32 = 5000;
 
@@ -76,13 +73,16 @@ impl UploadClass {
 }
 
 /// A segment that waits for its answer.
-pub(super) struct Upload {
-    pub session: Arc<Session>,
+pub(crate) struct Upload {
+    pub(super) session: Arc<Session>,
     /// The segment's position among those of its connection.
-    pub index: u64,
-    pub bytes: Bytes,
-    pub arrived_at: Instant,
-    pub permits: Vec<Permit>,
+    pub(super) index: u64,
+    pub(super) bytes: Bytes,
+    pub(super) is_expedited: bool,
+    pub(super) arrived_at: Instant,
+    /// The event loop of the connection, on which a live segment is processed.
+    pub(super) event_loop_index: usize,
+    pub(super) permits: Vec<Permit>,
 }
 
 impl Upload {
@@ -90,7 +90,7 @@ impl Upload {
         self.session.send(message, get_cost(self.bytes.len()));
     }
 
-    pub fn refuse(&self, context: &Context, refusal: Refusal) {
+    fn refuse(&self, context: &Context, refusal: Refusal) {
         let counter = match refusal {
             Refusal::Invalid { .. } => &context.stats.invalid_segments,
             Refusal::Unavailable { .. } => &context.stats.unavailable_segments,
@@ -127,12 +127,13 @@ impl Pipelines {
         (Self(pipelines), Queues(receivers))
     }
 
-    /// Queues `upload`. A live one stays on the calling thread.
-    pub fn submit(&self, class: UploadClass, upload: Upload, is_expedited: bool) {
+    /// Queues an admitted `upload`.
+    pub fn submit(&self, class: UploadClass, upload: Upload) {
+        let is_expedited = upload.is_expedited;
         let pipeline = &self.0[match class {
             UploadClass::Backlog => 0,
             UploadClass::Prioritized => 1,
-            UploadClass::Live => FIRST_LIVE_PIPELINE + get_event_loop_index().unwrap_or(0),
+            UploadClass::Live => FIRST_LIVE_PIPELINE + upload.event_loop_index,
         }];
         let cost = get_cost(upload.bytes.len());
         let queued_bytes = pipeline.queued_bytes.fetch_add(cost, Ordering::Relaxed);
@@ -219,7 +220,7 @@ async fn process_batch(
 ) {
     let (started_at, verdicts) = (Instant::now(), verdicts.await);
     let (mut accepted, mut records) = (Vec::with_capacity(uploads.len()), Vec::with_capacity(uploads.len()));
-    for (mut upload, verdict) in uploads.into_iter().zip(verdicts) {
+    for (upload, verdict) in uploads.into_iter().zip(verdicts) {
         match context.accept_routine_segment(verdict) {
             Ok(record) => {
                 accepted.push(upload);
@@ -227,8 +228,10 @@ async fn process_batch(
             }
             // Findings and registrations wait for the control plane, so they must not hold up the batch.
             Err(verdict) => {
-                // Nor may they keep a turn of a node that throttles.
-                upload.permits.retain(|_| class != UploadClass::Live);
+                // Nor may they keep a part of the window.
+                if class == UploadClass::Live {
+                    context.release_live_window(std::slice::from_ref(&upload), None);
+                }
                 let task_context = context.clone();
                 context.tasks.spawn(async move {
                     let context = task_context;
@@ -246,42 +249,40 @@ async fn process_batch(
                         ))
                     };
                     match resolve.await {
-                        Ok(record) => save_uploads(&context, class, vec![upload], vec![record], Instant::now()).await,
-                        Err(refusal) => {
-                            upload.refuse(&context, refusal);
-                            release_uploads(&context, class, vec![upload]);
+                        Ok(record) => {
+                            save_uploads(&context, class, vec![upload], vec![record], Instant::now(), |_| {}).await
                         }
+                        Err(refusal) => upload.refuse(&context, refusal),
                     }
                 });
             }
         }
     }
-    save_uploads(&context, class, accepted, records, started_at).await;
-}
-
-fn release_uploads(context: &Context, class: UploadClass, uploads: Vec<Upload>) {
-    if let (UploadClass::Live, Some(oldest)) = (class, uploads.first()) {
-        let lengths = uploads.iter().map(|upload| upload.bytes.len());
-        context.live_admission.release(lengths, oldest.arrived_at.elapsed());
-    }
+    let release_window = |uploads: &[Upload]| {
+        if class == UploadClass::Live {
+            let first_arrival = uploads.iter().map(|upload| upload.arrived_at).min();
+            context.release_live_window(uploads, first_arrival.map(|arrived_at| arrived_at.elapsed()));
+        }
+    };
+    save_uploads(&context, class, accepted, records, started_at, release_window).await;
 }
 
 /// `records` has, for each of `uploads`, the chain and range to acknowledge, and the record to save.
+/// Calls `on_answered` when all uploads have their answers.
 async fn save_uploads(
     context: &Arc<Context>,
     class: UploadClass,
     uploads: Vec<Upload>,
     records: Vec<((ChainId, ChainRange), StoredRecord)>,
     started_at: Instant,
+    on_answered: impl FnOnce(&[Upload]),
 ) {
     let (priority, lane_stats) = match class {
         UploadClass::Live => (Priority::Live, &context.stats.live),
         UploadClass::Prioritized | UploadClass::Backlog => (Priority::Bulk, &context.stats.backlog),
     };
     let (ranges, records): (Vec<_>, Vec<_>) = records.into_iter().unzip();
-    let mut has_no_quorum = false;
     let answer_upload = |index: usize, outcome: Result<(), WriteError>| {
-        has_no_quorum |= matches!(outcome, Err(WriteError::NoQuorum(_)));
         let (upload, (chain, range)) = (&uploads[index], ranges[index]);
         match outcome {
             Ok(()) => {
@@ -306,16 +307,26 @@ async fn save_uploads(
     let mut stragglers = std::pin::pin!(stragglers);
     let is_complete =
         class == UploadClass::Backlog && tokio::time::timeout(THIRD_COPY_TIMEOUT, &mut stragglers).await.is_ok();
-    if has_no_quorum && class == UploadClass::Live && context.live_admission.is_throttling() {
-        tokio::time::sleep(FAILED_TURN_DURATION).await;
-    }
-    release_uploads(context, class, uploads);
+    on_answered(&uploads);
+    drop(uploads);
     if !is_complete {
         stragglers.await;
     }
 }
 
 impl Context {
+    fn release_live_window(&self, uploads: &[Upload], max_latency: Option<Duration>) {
+        self.live_admission.release_window(uploads.iter().map(|upload| upload.bytes.len()), max_latency);
+        self.submit_admitted_uploads();
+    }
+
+    /// Starts the waiting live uploads that fit the window. Call it whenever the window may have grown.
+    pub fn submit_admitted_uploads(&self) {
+        for upload in self.live_admission.take_admitted_uploads() {
+            self.ingest.pipelines.submit(UploadClass::Live, upload);
+        }
+    }
+
     /// Verifies and saves a segment that a user, not the robot, delivers.
     pub async fn submit_segment(
         self: &Arc<Self>,

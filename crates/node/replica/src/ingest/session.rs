@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use cbb_control_state::Robot;
 use cbb_format::{Finding, FindingKind, PublicKey, RobotId, SiteId};
-use cbb_platform::{EventLoopKind, Permit, WorkClass};
-use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
+use cbb_platform::{EventLoopKind, Permit, WorkClass, get_event_loop_index};
+use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, LiveCredit, NodeMessage, Reader, Refusal, RobotMessage, Writer};
 use cbb_protocol::{Frame, FrameReader, RobotConnection};
 use futures::FutureExt;
 use tokio::io::AsyncRead;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::pipeline::{Upload, UploadClass};
@@ -21,7 +21,7 @@ use super::positions::{PresentedPosition, read_unknown_position};
 use super::session_table::Session;
 use super::unserved_backlog::HoleChecker;
 use crate::context::Context;
-use crate::scheduler::{LiveConnection, get_cost, get_flow, get_site_rate};
+use crate::scheduler::{AccountId, SiteQueue, get_cost, get_flow};
 use crate::stats;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,9 +36,9 @@ const TURN_DURATION: Duration = Duration::from_secs(5);
 const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A connection loses its credit when its site is this far ahead of its backlog budget.
 const MAX_SITE_DEBT: Duration = Duration::from_secs(1);
-/// The least time after which a refused robot returns, and the same while the node throttles.
+/// The least time after which a refused robot returns, and the same while the node is overloaded.
 const RETRY_DELAY_MS: u32 = 100;
-const THROTTLED_RETRY_DELAY_MS: u32 = 1500;
+const OVERLOADED_RETRY_DELAY_MS: u32 = 1500;
 const MIN_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 16 << 20;
 
@@ -61,12 +61,29 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
         // The epoch of the placement counts only once the robot knows which history this is.
         connection.offer_position(position.as_ref());
         session.update_placement(&context.control.get_state());
-        let Err(error) = tokio::select! {
-            biased;
-            result = connection.write_messages(&mut writer) => result,
-            result = connection.read_messages(&mut reader, public_key, position) => result,
-            result = connection.detect_silence() => result,
-            result = connection.grant_credit(), if lane == Lane::Backlog => result,
+        let serving = async {
+            tokio::select! {
+                biased;
+                result = connection.write_messages(&mut writer) => result,
+                result = connection.read_messages(&mut reader, public_key, position) => result,
+                result = connection.detect_silence() => result,
+                result = connection.grant_backlog_credit(), if lane == Lane::Backlog => result,
+            }
+        };
+        let Err(error) = {
+            // A future that is passed by value would take its size twice in this task.
+            let serving = std::pin::pin!(serving);
+            match lane {
+                Lane::Backlog => serving.await,
+                Lane::Live => {
+                    let (admission, turns) = (&context.live_admission, &context.ingest.socket_turns);
+                    let turns = &turns[get_event_loop_index().unwrap_or(0)];
+                    admission.add_connection();
+                    let result = turns.run_connection(serving, || admission.is_overloaded()).await;
+                    admission.remove_connection(|upload| Arc::ptr_eq(&upload.session, session));
+                    result
+                }
+            }
         };
         context.ingest.sessions.remove(session);
         close_connection(writer, &error, &remote_address).await;
@@ -148,41 +165,40 @@ struct Connection {
     session: Arc<Session>,
     /// The robot's site when it connected.
     site: Option<SiteId>,
-    /// `None` on the backlog lane.
-    live: Option<LiveConnection>,
+    /// `None` on the live lane.
+    site_queue: Option<SiteQueue>,
     unanswered_bytes: AtomicUsize,
     has_answered: Notify,
     /// Whether bytes have arrived since `detect_silence` last looked.
     has_received: AtomicBool,
     /// Whether the node, and not the robot, is the reason that no frame is being read.
-    is_throttled: AtomicBool,
-    /// The robot's credit.
+    is_blocked: AtomicBool,
+    /// The robot's credit for backlog.
     window_bytes: AtomicUsize,
     /// Whether a segment of the current turn has exceeded the site's budget.
     is_over_budget: AtomicBool,
     /// The backlog that has arrived since the last segment within that budget.
     excess_bytes: AtomicUsize,
     has_backlog_segment: Notify,
-    /// Closes its receivers when the connection ends.
-    lifetime: watch::Sender<()>,
 }
 
 impl Connection {
     fn new(context: Arc<Context>, session: Arc<Session>, site: Option<SiteId>) -> Self {
         Self {
             site,
-            live: (session.lane == Lane::Live).then(|| context.live_admission.add_connection(site)),
+            site_queue: site
+                .filter(|_| session.lane == Lane::Backlog)
+                .map(|site| context.site_budgets.add_connection(site)),
             context,
             session,
             unanswered_bytes: 0.into(),
             has_answered: Notify::new(),
             has_received: false.into(),
-            is_throttled: false.into(),
+            is_blocked: false.into(),
             window_bytes: 0.into(),
             is_over_budget: false.into(),
             excess_bytes: 0.into(),
             has_backlog_segment: Notify::new(),
-            lifetime: watch::Sender::new(()),
         }
     }
 
@@ -190,7 +206,7 @@ impl Connection {
     async fn detect_silence(&self) -> io::Result<Infallible> {
         loop {
             tokio::time::sleep(IDLE_TIMEOUT).await;
-            if !self.has_received.swap(false, Ordering::Relaxed) && !self.is_throttled.load(Ordering::Relaxed) {
+            if !self.has_received.swap(false, Ordering::Relaxed) && !self.is_blocked.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::TimedOut.into());
             }
         }
@@ -198,15 +214,15 @@ impl Connection {
 
     /// Gives the robot credit during its turns. An uploader probes the round trip more per byte when it is
     /// slow, so a node that is short of CPU lets a few robots upload fast instead of all slowly.
-    async fn grant_credit(&self) -> io::Result<Infallible> {
-        let Context { quotas, control, options, platform, .. } = &*self.context;
+    async fn grant_backlog_credit(&self) -> io::Result<Infallible> {
+        let Context { site_budgets, control, options, platform, .. } = &*self.context;
         let turns = &platform.scheduler.uploaders;
-        let get_site_rate = || get_site_rate(&control.get_state(), self.site);
+        let get_site_rate = || site_budgets.get_rate(&control.get_state(), self.site?);
         loop {
             // Under a budget, one robot starts at a time, so the debt does not grow with their number.
             let mut site_turn = None;
-            if get_site_rate().is_some() {
-                site_turn = Some(quotas.get_site_queue(self.site).lock_owned().await);
+            if let Some(queue) = self.site_queue.as_ref().filter(|_| get_site_rate().is_some()) {
+                site_turn = Some(queue.lock().await);
                 self.wait_for_site_budget().await;
             }
             let _turn = turns.acquire(get_flow(WorkClass::Backlog, self.site), 1).await;
@@ -238,7 +254,7 @@ impl Connection {
     }
 
     async fn write_messages(&self, writer: &mut Writer) -> io::Result<Infallible> {
-        let mut announced_throttle = None;
+        let mut announced_credit: Option<LiveCredit> = None;
         loop {
             self.session.has_outbound.notified().await;
             let (mut released_bytes, mut has_time) = (0, false);
@@ -250,11 +266,13 @@ impl Connection {
                 released_bytes += item.released_bytes;
                 has_time |= matches!(item.message, NodeMessage::Time { .. });
             }
-            let throttle = self.live.as_ref().and_then(|live| self.context.live_admission.get_throttle(live));
+            let is_live = self.session.lane == Lane::Live;
+            let credit = is_live.then(|| self.context.live_admission.get_credit(self.session.robot)).flatten();
             // A change of its values waits for the next answer.
-            if has_time || (announced_throttle != throttle && (released_bytes > 0 || announced_throttle.is_none())) {
-                announced_throttle = throttle;
-                writer.queue_frame(&NodeMessage::Throttle(throttle), None);
+            let has_changed_state = announced_credit.is_some() != credit.is_some();
+            if has_time || has_changed_state || (announced_credit != credit && released_bytes > 0) {
+                announced_credit = credit;
+                writer.queue_frame(&NodeMessage::LiveCredit(credit), None);
             }
             writer.flush().await?;
             if self.unanswered_bytes.fetch_sub(released_bytes, Ordering::Relaxed) >= MAX_UNANSWERED_BYTES {
@@ -273,34 +291,43 @@ impl Connection {
 
     /// Waits until the node has memory for a frame of `length` bytes.
     async fn reserve_frame(&self, length: usize, is_prioritized: bool) -> Vec<Permit> {
+        let get_unanswered_bytes = || self.unanswered_bytes.load(Ordering::Relaxed) + length;
+        while self.session.lane == Lane::Live && !self.context.live_admission.has_memory_for(get_unanswered_bytes()) {
+            self.has_received.store(true, Ordering::Relaxed);
+            tokio::time::sleep(CREDIT_CHECK_INTERVAL).await;
+        }
         if length <= MAX_UNRESERVED_FRAME_BYTES {
             return Vec::new();
         }
-        self.is_throttled.store(true, Ordering::Relaxed);
+        self.is_blocked.store(true, Ordering::Relaxed);
         let flow = get_flow(self.classify_upload(is_prioritized).get_work_class(), self.site);
         let permit = self.context.platform.scheduler.frames.acquire(flow, length).await;
-        self.is_throttled.store(false, Ordering::Relaxed);
+        self.is_blocked.store(false, Ordering::Relaxed);
         vec![permit]
     }
 
     /// Charges a segment to its site's budget. Credit enforces that budget, unless the robot ignores it.
     async fn charge_backlog(&self, length: usize, is_prioritized: bool) {
-        let Context { quotas, control, .. } = &*self.context;
         self.has_backlog_segment.notify_waiters();
-        if quotas.charge_site(&control.get_state(), self.site, length) <= MAX_SITE_DEBT {
+        if self.charge_site(length) <= MAX_SITE_DEBT {
             return self.excess_bytes.store(0, Ordering::Relaxed);
         }
         self.is_over_budget.store(true, Ordering::Relaxed);
         self.set_window(0);
         if !is_prioritized && self.excess_bytes.fetch_add(length, Ordering::Relaxed) > MAX_WINDOW_BYTES {
-            self.is_throttled.store(true, Ordering::Relaxed);
+            self.is_blocked.store(true, Ordering::Relaxed);
             self.wait_for_site_budget().await;
         }
     }
 
+    /// Charges `length` bytes to the site's budget, and returns the time until its debt is paid.
+    fn charge_site(&self, length: usize) -> Duration {
+        let Context { site_budgets, control, .. } = &*self.context;
+        self.site.and_then(|site| site_budgets.charge_site(&control.get_state(), site, length)).unwrap_or_default()
+    }
+
     async fn wait_for_site_budget(&self) {
-        let Context { quotas, control, .. } = &*self.context;
-        while quotas.charge_site(&control.get_state(), self.site, 0) > MAX_SITE_DEBT / 2 {
+        while self.charge_site(0) > MAX_SITE_DEBT / 2 {
             tokio::time::sleep(CREDIT_CHECK_INTERVAL).await;
         }
     }
@@ -343,10 +370,17 @@ impl Connection {
                         Lane::Live => hole_checker.check_undeclared_chains(context, session, arrived_at),
                         Lane::Backlog => self.charge_backlog(bytes.len(), is_prioritized).await,
                     }
-                    self.submit_upload(
-                        Upload { session: session.clone(), index: segment_count, bytes, arrived_at, permits },
+                    let (session, index) = (session.clone(), segment_count);
+                    let event_loop_index = get_event_loop_index().unwrap_or(0);
+                    self.submit_upload(Upload {
+                        session,
+                        index,
+                        bytes,
                         is_expedited,
-                    )
+                        arrived_at,
+                        event_loop_index,
+                        permits,
+                    })
                     .await;
                     segment_count += 1;
                 }
@@ -376,56 +410,27 @@ impl Connection {
         }
     }
 
-    /// Lets `upload` wait for its turn beside the connection, whose urgent segments and time requests pass it.
-    fn queue_live_upload(&self, live: &LiveConnection, mut upload: Upload, connection_bytes: usize) {
-        let (context, length) = (self.context.clone(), upload.bytes.len());
-        let admission = context.live_admission.admit_in_turn(live, length, connection_bytes);
-        // The robot must learn of the throttle before its answer.
-        self.session.has_outbound.notify_one();
-        let mut has_closed = self.lifetime.subscribe();
-        self.context.tasks.spawn(async move {
-            let permit = tokio::select! {
-                biased;
-                // The robot sends the segment again, and would not hear this answer.
-                _ = has_closed.changed() => return,
-                permit = admission => permit,
-            };
-            let Some(permit) = permit else {
-                return upload.refuse(&context, context.create_unavailable_refusal("the node is overloaded".into()));
-            };
-            upload.permits.push(permit);
-            context.ingest.pipelines.submit(UploadClass::Live, upload, false);
-        });
-    }
-
-    fn has_live_quorum(&self) -> bool {
-        let control = &self.context.control;
-        let state = control.get_state();
-        let replicas = state.get_robot_shard(self.session.robot).map(|shard| shard.replicas);
-        state.nodes.is_write_quorum(replicas.into_iter().flatten().filter(|node| control.is_node_live(*node)))
-    }
-
-    async fn submit_upload(&self, mut upload: Upload, is_expedited: bool) {
+    /// A live upload waits beside the connection, so that urgent segments and time requests can pass it.
+    async fn submit_upload(&self, mut upload: Upload) {
         let Context { ingest, live_admission, platform, .. } = &*self.context;
-        let cost = get_cost(upload.bytes.len());
-        let unanswered_bytes = self.unanswered_bytes.fetch_add(cost, Ordering::Relaxed);
-        let class = self.classify_upload(is_expedited);
-        match &self.live {
-            // These pass the queue, so nothing else limits the work that their retries waste.
-            Some(_) if is_expedited && live_admission.is_throttling() && !self.has_live_quorum() => {
-                let cause = "the node is overloaded, and no other replica answers it".to_owned();
-                return upload.refuse(&self.context, self.context.create_unavailable_refusal(cause));
-            }
-            Some(_) if live_admission.admit_at_once(cost, is_expedited) => {}
-            Some(live) => return self.queue_live_upload(live, upload, unanswered_bytes),
-            None => {
-                self.is_throttled.store(true, Ordering::Relaxed);
-                let flow = get_flow(class.get_work_class(), self.site);
-                upload.permits.push(platform.scheduler.transfers.acquire(flow, cost).await);
-                self.is_throttled.store(false, Ordering::Relaxed);
-            }
+        let (length, class) = (upload.bytes.len(), self.classify_upload(upload.is_expedited));
+        self.unanswered_bytes.fetch_add(get_cost(length), Ordering::Relaxed);
+        if class != UploadClass::Live {
+            self.is_blocked.store(true, Ordering::Relaxed);
+            let flow = get_flow(class.get_work_class(), self.site);
+            upload.permits.push(platform.scheduler.transfers.acquire(flow, get_cost(length)).await);
+            self.is_blocked.store(false, Ordering::Relaxed);
+            return ingest.pipelines.submit(class, upload);
         }
-        ingest.pipelines.submit(class, upload, is_expedited);
+        // The queue bounds the memory of waiting segments. A site's memory for frames would limit a large site more.
+        let permits = std::mem::take(&mut upload.permits);
+        let (account, now) =
+            (AccountId { robot: self.session.robot, is_urgent: upload.is_expedited }, upload.arrived_at);
+        match live_admission.admit_upload(account, length, upload, now) {
+            Some(upload) => ingest.pipelines.submit(class, Upload { permits, ..upload }),
+            // The robot must learn of its credit before its answer.
+            None => self.session.has_outbound.notify_one(),
+        }
     }
 }
 
@@ -442,7 +447,7 @@ impl Context {
 
     /// The retry time is random, so that refused robots do not return together.
     pub(super) fn create_unavailable_refusal(&self, cause: String) -> Refusal {
-        let min_delay_ms = if self.live_admission.is_throttling() { THROTTLED_RETRY_DELAY_MS } else { RETRY_DELAY_MS };
+        let min_delay_ms = if self.live_admission.is_overloaded() { OVERLOADED_RETRY_DELAY_MS } else { RETRY_DELAY_MS };
         let retry_after_ms = min_delay_ms + self.platform.generate_random::<u32>() % (2 * min_delay_ms);
         Refusal::Unavailable { cause, retry_after_ms }
     }

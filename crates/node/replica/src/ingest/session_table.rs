@@ -139,6 +139,12 @@ impl SessionTable {
         })
     }
 
+    /// Makes each connection send its live credit, if that has become limited or unlimited.
+    pub fn announce_credit(&self) {
+        let robots = self.robots.lock();
+        robots.values().flat_map(|robot| &robot.sessions).for_each(|session| session.has_outbound.notify_one());
+    }
+
     pub fn list_connected_robots(&self) -> Vec<ConnectedRobot> {
         let robots = self.robots.lock();
         let summarize = |(robot, RobotSessions { sessions, .. }): (&RobotId, &RobotSessions)| {

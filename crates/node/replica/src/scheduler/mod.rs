@@ -3,18 +3,29 @@
 //! That delay shrinks the other classes in the platform's [`Scheduler`](cbb_platform::Scheduler).
 
 mod controller;
+mod credit;
 mod live;
 mod quotas;
+mod site_budgets;
+
+use std::sync::Arc;
 
 use cbb_format::SiteId;
 use cbb_platform::{Flow, WorkClass};
 
-pub(crate) use self::controller::start;
-pub(crate) use self::live::{LiveAdmission, LiveConnection};
-pub(crate) use self::quotas::{Quotas, get_site_rate};
+pub(crate) use self::credit::AccountId;
+pub(crate) use self::live::LiveAdmission;
+pub(crate) use self::quotas::Quotas;
+pub(crate) use self::site_budgets::{SiteBudgets, SiteQueue};
+use crate::context::Context;
 
 /// The least that a segment counts towards a budget, which bounds the number of segments too.
 const MIN_SEGMENT_COST_BYTES: usize = 2 << 10;
+
+pub(crate) fn start(context: &Arc<Context>) {
+    controller::start(context);
+    site_budgets::start(context);
+}
 
 pub(crate) fn get_cost(length: usize) -> usize {
     length.max(MIN_SEGMENT_COST_BYTES)

@@ -236,7 +236,7 @@ impl SpoolIndex {
 
     /// Sends the segments that overlap `window` before other backlog.
     pub fn prioritize_window(&mut self, window: TimeInterval, now: Instant) {
-        // A throttle may be holding them in the live queue.
+        // A lack of credit may be holding them in the live queue.
         for key in self.live_queue.list_old_keys(now) {
             self.set_state(key, UploadState::Backlog);
         }

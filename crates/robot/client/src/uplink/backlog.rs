@@ -30,9 +30,9 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// After refusing everything for this long, a node is replaced by the next replica.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
-/// The robots of a throttling node spread their backlog connections over this many of its intervals, up to a limit.
-const THROTTLED_CONNECT_INTERVAL_COUNT: u32 = 30;
-const MAX_THROTTLED_CONNECT_DELAY: Duration = Duration::from_secs(180);
+/// The robots of an overloaded node spread their backlog connections over this many of its intervals, up to a limit.
+const OVERLOADED_CONNECT_INTERVAL_COUNT: u32 = 30;
+const MAX_OVERLOADED_CONNECT_DELAY: Duration = Duration::from_secs(180);
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// An answer takes a round trip and up to 100 ms in the nodes, so this allows about a gigabit per second.
 const MAX_UNANSWERED_BYTES: usize = 16 << 20;
@@ -49,17 +49,17 @@ struct BacklogLane {
 pub(crate) async fn run_backlog_lane(shared: Arc<Shared>, spool: Arc<SpoolDirectory>) {
     let lane = BacklogLane { shared: shared.clone(), spool };
     let mut failed_node = None;
-    // Since when backlog has waited for a connection, and this robot's share of the delay under a throttle.
+    // Since when backlog has waited for a connection, and this robot's share of the delay under a limited credit.
     let mut wait = None;
     loop {
         let (live_node, next_time) = {
             let uplink = shared.uplink.lock();
             let (index, now) = (&uplink.index, Instant::now());
-            let throttle_interval = index.live_queue.throttle_interval.filter(|_| !index.is_backlog_awaited());
+            let credit_interval = index.live_queue.credit_interval.filter(|_| !index.is_backlog_awaited());
             let delay_time = |time: Instant| {
-                let Some(interval) = throttle_interval else { return time };
+                let Some(interval) = credit_interval else { return time };
                 let (start, share) = *wait.get_or_insert_with(|| (now, shared.platform.generate_random::<f64>()));
-                let delay = (interval * THROTTLED_CONNECT_INTERVAL_COUNT).min(MAX_THROTTLED_CONNECT_DELAY);
+                let delay = (interval * OVERLOADED_CONNECT_INTERVAL_COUNT).min(MAX_OVERLOADED_CONNECT_DELAY);
                 time.max(start + delay.mul_f64(share))
             };
             (uplink.live_node.clone(), index.get_next_backlog_time(now).map(delay_time))

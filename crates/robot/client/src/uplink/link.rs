@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use cbb_format::{ChainId, ChainRange, Compression, KeyId};
 use cbb_platform::Platform;
-use cbb_protocol::robot::{self, Lane, NodeContact, NodeMessage, Reader, Refusal, RobotMessage, Throttle, Writer};
+use cbb_protocol::robot::{self, Lane, LiveCredit, NodeContact, NodeMessage, Reader, Refusal, RobotMessage, Writer};
 use tokio::time::{Instant, timeout};
 
 use super::unknown_keys::{replace_lost_key_entry, reseal_segment};
 use crate::shared::Shared;
-use crate::spool::{EncodedSegment, SegmentBatch, SegmentKey, merge_segments};
+use crate::spool::{EncodedSegment, LivePriority, SegmentBatch, SegmentKey, merge_segments};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
-/// A node whose handshake takes this long is presumed to throttle, until it answers a time request.
+/// A node whose handshake takes this long is presumed to be overloaded, until it answers a time request.
 const SLOW_HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
-/// A throttle with a longer interval shows a long queue.
-const LONG_THROTTLE_INTERVAL: Duration = Duration::from_secs(3);
+/// A credit with a longer interval shows a long queue.
+const LONG_CREDIT_INTERVAL: Duration = Duration::from_secs(3);
 const PRESUMED_BATCH_BYTES: NonZeroU32 = NonZeroU32::new(16 << 10).unwrap();
 const MAX_MESSAGE_DELAY: Duration = Duration::from_secs(8);
 /// An invalid segment is never discarded: the fault may have been in transit or in the node.
@@ -60,12 +60,10 @@ pub(super) struct Link {
     pub answered_at: Instant,
     /// The node is unavailable for segments before this time.
     pub retry_at: Instant,
-    /// The same for expedited segments, which a node that throttles the others still admits.
+    /// The same for urgent segments, which do not wait after the refusal of other segments.
     pub expedited_retry_at: Instant,
-    /// The node's present limit on live segments.
-    pub throttle: Option<Throttle>,
-    /// When the last throttled batch was sent, and how many of the throttle's intervals must follow it.
-    pub last_batch: (Instant, f64),
+    /// The node's present limit on live segments, if the node is overloaded.
+    pub credit: Option<LiveCredit>,
     /// The monotonic time and the instant of the unanswered time request.
     pub time_request: Option<(u64, Instant)>,
     pub time_requested_at: Instant,
@@ -97,8 +95,8 @@ impl Link {
         let start = Instant::now();
         let ((reader, writer), takes_positions) = timeout(CONNECT_TIMEOUT, connection).await??;
         let now = Instant::now();
-        let presumed_throttle =
-            Throttle { interval_ms: (now - start).as_millis() as u16, batch_bytes: PRESUMED_BATCH_BYTES };
+        let presumed_credit =
+            LiveCredit { interval_ms: (now - start).as_millis() as u16, batch_bytes: PRESUMED_BATCH_BYTES };
         Ok(Box::new(Self {
             node,
             lane,
@@ -114,8 +112,7 @@ impl Link {
             answered_at: now,
             retry_at: now,
             expedited_retry_at: now,
-            throttle: (now - start >= SLOW_HANDSHAKE_DURATION).then_some(presumed_throttle),
-            last_batch: (now, 0.0),
+            credit: (now - start >= SLOW_HANDSHAKE_DURATION).then_some(presumed_credit),
             time_request: None,
             time_requested_at: now,
             has_declared_backlog: false,
@@ -173,23 +170,23 @@ impl Link {
         shared.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 
-    pub fn get_throttle_interval(&self) -> Duration {
-        self.throttle.map_or(Duration::ZERO, |throttle| Duration::from_millis(throttle.interval_ms.into()))
+    pub fn get_credit_interval(&self) -> Duration {
+        self.credit.map_or(Duration::ZERO, |credit| Duration::from_millis(credit.interval_ms.into()))
     }
 
-    /// Whether the node throttles, and also answers late or has a long queue.
-    pub fn is_severely_throttled(&self) -> bool {
-        self.throttle.is_some()
-            && (self.round_trip >= SLOW_HANDSHAKE_DURATION || self.get_throttle_interval() > LONG_THROTTLE_INTERVAL)
+    /// Whether the node limits the credit, and also answers late or has a long queue.
+    pub fn is_severely_overloaded(&self) -> bool {
+        self.credit.is_some()
+            && (self.round_trip >= SLOW_HANDSHAKE_DURATION || self.get_credit_interval() > LONG_CREDIT_INTERVAL)
     }
 
     /// Returns the least time between two periodic messages. They would take all of a slow node's CPU.
     pub fn get_message_delay(&self) -> Duration {
-        (self.get_throttle_interval() / 2).min(MAX_MESSAGE_DELAY)
+        (self.get_credit_interval() / 2).min(MAX_MESSAGE_DELAY)
     }
 
-    pub fn has_unanswered_expedited_segment(&self) -> bool {
-        self.unanswered.iter().any(|segment| segment.is_expedited)
+    pub fn has_unanswered_segment(&self, priority: LivePriority) -> bool {
+        self.unanswered.iter().any(|segment| segment.is_expedited == (priority == LivePriority::Urgent))
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -243,7 +240,7 @@ impl Link {
             NodeMessage::Time { .. } => {
                 self.round_trip = self.time_request.take().map_or(self.round_trip, |(_, sent_at)| now - sent_at);
             }
-            NodeMessage::Throttle(throttle) => self.throttle = *throttle,
+            NodeMessage::LiveCredit(credit) => self.credit = *credit,
             NodeMessage::Prioritize { window } => {
                 shared.uplink.lock().index.prioritize_window(*window, now);
                 shared.pacer.lock().set_prioritized(true);

@@ -11,7 +11,7 @@ use cbb_format::{
     TimeInterval,
 };
 use cbb_platform::{Clock, InlineExecutor, Platform, TokioClock};
-use cbb_protocol::robot::{self, Holdings, Lane, NodeContact, NodeMessage, Refusal, RobotMessage, Throttle};
+use cbb_protocol::robot::{self, Holdings, Lane, LiveCredit, NodeContact, NodeMessage, Refusal, RobotMessage};
 use cbb_protocol::{Mesh, RobotConnection};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
@@ -46,7 +46,7 @@ pub enum Answer {
 pub struct Store {
     pub entries: BTreeMap<(ChainId, u64), SavedEntry>,
     pub segments: Vec<(Lane, Segment)>,
-    /// The size of all segments that asked to pass the throttle.
+    /// The size of all segments that were sent as urgent.
     pub expedited_bytes: usize,
     pub holdings: Vec<Holdings>,
     /// The backlog that each node was last told of.
@@ -58,8 +58,8 @@ pub struct Store {
     pub answer: Answer,
     pub replicas: Vec<NodeContact>,
     pub epoch: u64,
-    /// Sent with each answer to a time request.
-    pub throttle: Option<Throttle>,
+    /// Sent with each answer to a time request. The answer to a normal live segment waits for its interval.
+    pub credit: Option<LiveCredit>,
     /// Sent to each of these robots when it connects.
     pub windows: BTreeMap<PublicKey, TimeInterval>,
     keys: BTreeMap<KeyId, PublicKey>,
@@ -197,8 +197,18 @@ async fn serve_robot(
     let public_key = connection.public_key;
     let (mut reader, mut writer) = robot::split_connection(connection.stream);
     let (mut lane, mut segment_count) = (Lane::Live, 0);
+    let mut delayed_replies = std::collections::VecDeque::<(Instant, NodeMessage)>::new();
     loop {
-        let frame = reader.read_frame().await?;
+        let reply_at = delayed_replies.front().map(|(reply_at, _)| *reply_at);
+        let frame = tokio::select! {
+            biased;
+            frame = reader.read_frame() => frame?,
+            () = async { tokio::time::sleep_until(reply_at.unwrap()).await }, if reply_at.is_some() => {
+                writer.queue_frame(&delayed_replies.pop_front().unwrap().1, None);
+                writer.flush().await?;
+                continue;
+            }
+        };
         let mut replies = Vec::new();
         {
             let mut store = store.lock();
@@ -214,14 +224,21 @@ async fn serve_robot(
                 RobotMessage::Segment { .. } if store.replicas.iter().all(|replica| replica.id != id) => {}
                 RobotMessage::Segment { is_expedited } => {
                     store.expedited_bytes += if is_expedited { frame.attachment.len() } else { 0 };
-                    replies.extend(store.answer_segment(frame.attachment, lane, segment_count));
+                    let reply = store.answer_segment(frame.attachment, lane, segment_count);
+                    match store.credit.filter(|_| lane == Lane::Live && !is_expedited) {
+                        Some(credit) => {
+                            let reply_at = Instant::now() + Duration::from_millis(credit.interval_ms.into());
+                            delayed_replies.extend(reply.map(|reply| (reply_at, reply)));
+                        }
+                        None => replies.extend(reply),
+                    }
                     segment_count += 1;
                 }
                 RobotMessage::TimeRequest { monotonic_time } => {
                     store.time_request_count += 1;
                     let (now, error) = (clock.get_wall_time(), Duration::from_millis(1).as_nanos() as i64);
                     let time = TimeInterval { earliest: now - error, latest: now + error };
-                    replies.push(NodeMessage::Throttle(store.throttle));
+                    replies.push(NodeMessage::LiveCredit(store.credit));
                     replies.push(NodeMessage::Time {
                         request_monotonic_time: monotonic_time,
                         time: Some((Beacon::new(id, time, &key), time)),

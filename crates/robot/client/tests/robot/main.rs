@@ -1,6 +1,7 @@
 //! Tests of the robot library on a virtual clock, an in-memory disk and a simulated cluster.
 
 mod chain;
+mod credit;
 mod erasure;
 mod fake_cluster;
 mod fake_network;
@@ -11,4 +12,3 @@ mod power_loss;
 mod redelivery;
 mod restart;
 mod spool;
-mod throttling;

@@ -1,9 +1,9 @@
-//! The live lane under an overloaded node's throttle. All times are virtual, so the bounds are exact.
+//! The live lane under an overloaded node's limited credit. All times are virtual, so the bounds are exact.
 
 use std::time::Duration;
 
 use cbb_client::{Event, Lane, Robot};
-use cbb_protocol::robot::Throttle;
+use cbb_protocol::robot::LiveCredit;
 use tokio::time::sleep;
 
 use crate::fake_cluster::FakeCluster;
@@ -12,9 +12,9 @@ use crate::fixture::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-async fn start_throttled_robot(batch_bytes: u32) -> (FakeCluster, TestRobot, Robot) {
+async fn start_limited_robot(batch_bytes: u32) -> (FakeCluster, TestRobot, Robot) {
     let cluster = FakeCluster::start().await;
-    cluster.lock_store().throttle = Some(Throttle { interval_ms: 2000, batch_bytes: batch_bytes.try_into().unwrap() });
+    cluster.lock_store().credit = Some(LiveCredit { interval_ms: 2000, batch_bytes: batch_bytes.try_into().unwrap() });
     let machine = TestRobot::enroll(&cluster, 1);
     let robot = machine.start();
     sleep(SECOND).await;
@@ -28,7 +28,7 @@ fn list_segment_lengths(cluster: &FakeCluster, lane: Lane) -> Vec<usize> {
 
 #[tokio::test(start_paused = true)]
 async fn merges_live_segments_but_sends_an_urgent_event_at_once() {
-    let (cluster, machine, robot) = start_throttled_robot(1 << 20).await;
+    let (cluster, machine, robot) = start_limited_robot(1 << 20).await;
     record_for(&robot, 60 * SECOND).await;
     let segment_count = list_segment_lengths(&cluster, Lane::Live).len();
     assert!((25..45).contains(&segment_count), "segment_count={segment_count}");
@@ -36,7 +36,7 @@ async fn merges_live_segments_but_sends_an_urgent_event_at_once() {
     sleep(Duration::from_millis(5)).await;
     assert!(cluster.lock_store().entries.contains_key(&(machine.chain, urgent.sequence)));
 
-    cluster.lock_store().throttle = None;
+    cluster.lock_store().credit = None;
     record_for(&robot, 3 * SECOND).await;
     let receipts = record_for(&robot, 3 * SECOND).await;
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
@@ -46,8 +46,8 @@ async fn merges_live_segments_but_sends_an_urgent_event_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn buffers_what_exceeds_the_throttle_and_then_sends_it_as_large_backlog_segments() {
-    let (cluster, machine, robot) = start_throttled_robot(10_000).await;
+async fn buffers_what_exceeds_the_credit_and_then_sends_it_as_large_backlog_segments() {
+    let (cluster, machine, robot) = start_limited_robot(10_000).await;
     record_for(&robot, 60 * SECOND).await;
     let live_bytes: usize = list_segment_lengths(&cluster, Lane::Live).iter().sum();
     assert!((150_000..350_000).contains(&live_bytes), "live_bytes={live_bytes}");
@@ -56,14 +56,14 @@ async fn buffers_what_exceeds_the_throttle_and_then_sends_it_as_large_backlog_se
     record_for(&robot, 300 * SECOND).await;
     let lengths = list_segment_lengths(&cluster, Lane::Backlog);
     assert!(lengths.len() < 40 && lengths.iter().sum::<usize>() > 3_000_000, "lengths={lengths:?}");
-    cluster.lock_store().throttle = None;
+    cluster.lock_store().credit = None;
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
     cluster.lock_store().verify_chain(machine.chain);
 }
 
 #[tokio::test(start_paused = true)]
 async fn sends_only_urgent_events_before_the_answer_to_a_batch() {
-    let (cluster, machine, robot) = start_throttled_robot(1 << 20).await;
+    let (cluster, machine, robot) = start_limited_robot(1 << 20).await;
     cluster.lock_store().answer = crate::fake_cluster::Answer::Nothing;
     let earlier_count = list_segment_lengths(&cluster, Lane::Live).len();
     record_for(&robot, 7 * SECOND).await;
@@ -75,7 +75,7 @@ async fn sends_only_urgent_events_before_the_answer_to_a_batch() {
 
 #[tokio::test(start_paused = true)]
 async fn sends_an_urgent_event_first_after_a_reconnect() {
-    let (cluster, machine, robot) = start_throttled_robot(10_000).await;
+    let (cluster, machine, robot) = start_limited_robot(10_000).await;
     record_for(&robot, 5 * SECOND).await;
     cluster.set_all_node_states(HostState::Killed);
     record_for(&robot, 3 * SECOND).await;
@@ -93,7 +93,7 @@ async fn sends_an_urgent_event_first_after_a_reconnect() {
 
 #[tokio::test(start_paused = true)]
 async fn sends_an_urgent_event_as_backlog_after_a_long_outage() {
-    let (cluster, machine, robot) = start_throttled_robot(10_000).await;
+    let (cluster, machine, robot) = start_limited_robot(10_000).await;
     cluster.set_all_node_states(HostState::Killed);
     let urgent = robot.record(&Event { urgent: true, ..create_event(b"impact") }).unwrap();
     record_for(&robot, 70 * SECOND).await;
@@ -104,7 +104,7 @@ async fn sends_an_urgent_event_as_backlog_after_a_long_outage() {
 
 #[tokio::test(start_paused = true)]
 async fn sends_an_urgent_event_at_once_after_a_burst() {
-    let (cluster, machine, robot) = start_throttled_robot(10_000).await;
+    let (cluster, machine, robot) = start_limited_robot(10_000).await;
     cluster.lock_store().answer = crate::fake_cluster::Answer::Nothing;
     record_for(&robot, 5 * SECOND).await;
     robot.record(&create_event(&[7; 100_000])).unwrap();
@@ -114,22 +114,43 @@ async fn sends_an_urgent_event_at_once_after_a_burst() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn does_not_expedite_the_segments_that_wait_with_a_flushed_one() {
-    let (cluster, _machine, robot) = start_throttled_robot(1 << 20).await;
-    robot.set_upload_paused(true);
-    record_for(&robot, SECOND).await;
-    robot.record(&create_event(b"flushed")).unwrap();
-    robot.flush().await.unwrap();
+async fn zone_changes_and_flushes_wait_for_credit() {
+    let (cluster, _machine, robot) = start_limited_robot(1 << 20).await;
     cluster.lock_store().expedited_bytes = 0;
-    robot.set_upload_paused(false);
-    sleep(SECOND).await;
-    let expedited_bytes = cluster.lock_store().expedited_bytes;
-    assert!((1..5000).contains(&expedited_bytes), "expedited_bytes={expedited_bytes}");
+    let earlier_count = list_segment_lengths(&cluster, Lane::Live).len();
+    for zone in ["dock", "aisle"].repeat(20) {
+        robot.record(&Event { zone: Some(zone), ..create_event(b"moved") }).unwrap();
+        robot.flush().await.unwrap();
+        sleep(SECOND / 4).await;
+    }
+    let segment_count = list_segment_lengths(&cluster, Lane::Live).len() - earlier_count;
+    assert!((4..=7).contains(&segment_count), "segment_count={segment_count}");
+    assert_eq!(cluster.lock_store().expedited_bytes, 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn keeps_throttled_segments_live_when_the_primary_connection_closes() {
-    let (cluster, _machine, robot) = start_throttled_robot(10_000).await;
+async fn merges_the_urgent_events_that_follow_an_unanswered_one() {
+    let (cluster, machine, robot) = start_limited_robot(1 << 20).await;
+    record_for(&robot, SECOND).await;
+    cluster.network.0.lock().extra_one_way_delay = SECOND / 2;
+    let (earlier_count, mut urgent_receipts) = (list_segment_lengths(&cluster, Lane::Live).len(), Vec::new());
+    for _ in 0..50 {
+        urgent_receipts.push(robot.record(&Event { urgent: true, ..create_event(b"impact") }).unwrap());
+        sleep(SECOND / 20).await;
+        robot.record(&create_event(b"scan")).unwrap();
+        robot.flush().await.unwrap();
+        sleep(SECOND / 20).await;
+    }
+    sleep(2 * SECOND).await;
+    let segment_count = list_segment_lengths(&cluster, Lane::Live).len() - earlier_count;
+    assert!(segment_count < 20, "segment_count={segment_count}");
+    let store = cluster.lock_store();
+    assert!(urgent_receipts.iter().all(|receipt| store.entries.contains_key(&(machine.chain, receipt.sequence))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_waiting_segments_live_when_the_primary_connection_closes() {
+    let (cluster, _machine, robot) = start_limited_robot(10_000).await;
     record_for(&robot, 10 * SECOND).await;
     let earlier_lengths = list_segment_lengths(&cluster, Lane::Backlog);
     cluster.set_node_state(robot.get_status().node.unwrap(), HostState::Killed);
@@ -138,8 +159,8 @@ async fn keeps_throttled_segments_live_when_the_primary_connection_closes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn keeps_its_connection_to_a_throttling_node_that_answers_late() {
-    let (cluster, _machine, robot) = start_throttled_robot(10_000).await;
+async fn keeps_its_connection_to_an_overloaded_node_that_answers_late() {
+    let (cluster, _machine, robot) = start_limited_robot(10_000).await;
     record_for(&robot, 5 * SECOND).await;
     cluster.set_all_node_states(HostState::Paused);
     record_for(&robot, 12 * SECOND).await;
@@ -149,12 +170,12 @@ async fn keeps_its_connection_to_a_throttling_node_that_answers_late() {
 }
 
 fn set_long_queue(cluster: &FakeCluster) {
-    cluster.lock_store().throttle = Some(Throttle { interval_ms: 20_000, batch_bytes: 20_000.try_into().unwrap() });
+    cluster.lock_store().credit = Some(LiveCredit { interval_ms: 20_000, batch_bytes: 20_000.try_into().unwrap() });
 }
 
 #[tokio::test(start_paused = true)]
 async fn waits_for_its_turn_in_a_long_queue_with_few_messages() {
-    let (cluster, _machine, robot) = start_throttled_robot(20_000).await;
+    let (cluster, _machine, robot) = start_limited_robot(20_000).await;
     record_for(&robot, 5 * SECOND).await;
     set_long_queue(&cluster);
     record_for(&robot, 5 * SECOND).await;
@@ -185,7 +206,7 @@ async fn completes_one_handshake_with_a_slow_cluster_and_defers_its_backlog() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sends_an_urgent_event_to_another_node_when_the_throttling_one_pauses() {
+async fn sends_an_urgent_event_to_another_node_when_the_overloaded_one_pauses() {
     let cluster = FakeCluster::start().await;
     set_long_queue(&cluster);
     let machine = TestRobot::enroll(&cluster, 1);
