@@ -67,5 +67,5 @@ Keep-alive messages and longer throttle intervals gained nothing.
 `starts_no_handshake_with_a_robot_that_has_left`, `refuses_a_waiting_segment_only_when_the_queue_has_stalled` and
 `commits_do_not_wait_for_a_flush_that_outlasts_the_age_of_a_log`. Only the runs above exercise the other changes of the node.
 
-**Still open.** With 1,500 robots on nodes that share 6% of a core, fb4b1f94 saved 2,247, 390 and 2,731 events/s between 30 and 60 s, where the case requires 3,000.
+**Open at that time**, and addressed by [credit](credit.md). With 1,500 robots on nodes that share 6% of a core, fb4b1f94 saved 2,247, 390 and 2,731 events/s between 30 and 60 s, where the case requires 3,000.
 The first two runs were beside other tests. Several periods of 5 s had under 100 events/s. 4aea3f72, beside the third run, saved 2,753. The cause is not traced.
