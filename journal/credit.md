@@ -36,9 +36,10 @@ Development builds, data on tmpfs, on a host with a load average of 50 to 140. T
 | Before, two runs | 1,469; 626 | 29; 0 |
 | The first row above | 9,850 | 3,606 |
 | The second row, two runs | 9,897; 5,884 | 3,238; 2,930 |
+| The chosen row, two runs beside a test suite; both saved nothing in their first 15 s | 702; 6,047 | 0; 924 |
 | The second row, with the earlier robot library | 5,936 | 764 |
 
-One of those runs still had 20 s below 500 events/s, from 10 s after the nodes were slowed.
+One run of the second row still had 20 s below 500 events/s, from 10 s after the nodes were slowed. The run with 702 events/s was not traced, so the collapse does not count as fixed.
 
 `uneven-overload.toml --scale 0.5` with one urgent event in 10,000 ran once, before and after (the first row) at the same time, with all six nodes on one core:
 
