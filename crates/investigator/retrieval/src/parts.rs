@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_api::parts::{FrameReader, Part, PartList, create_part_request};
+use cbb_api::progress::StallTimer;
 use cbb_api::{ApiError, Client, ErrorCode};
 use futures::future::RemoteHandle;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -23,10 +24,6 @@ const PARTS_PER_REPLICA: usize = 3;
 /// A part is late after this long, plus [`LATE_FACTOR`] times the duration of the last one that ended.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const LATE_FACTOR: u32 = 3;
-/// A stalled part moves to another node when a health check takes this long. A full link delays
-/// health checks too, so the timeout doubles with each failure of the part.
-const FIRST_HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_TIMEOUT_DOUBLINGS: usize = 5;
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(250);
 const MAX_RATE_LIMIT_RETRIES: usize = 60;
 
@@ -47,11 +44,19 @@ pub(crate) struct PartFetcher {
     /// By the URL of a part's first replica.
     slots: BTreeMap<Option<String>, Arc<Semaphore>>,
     last_duration: watch::Sender<Option<Duration>>,
+    /// All parts share it, because on a full link some of them wait while others advance.
+    stall_timer: Arc<StallTimer>,
 }
 
 impl PartFetcher {
     pub(crate) fn new(client: Client) -> Self {
-        Self { client, prefetched: BTreeMap::new(), slots: BTreeMap::new(), last_duration: watch::Sender::new(None) }
+        Self {
+            client,
+            prefetched: BTreeMap::new(),
+            slots: BTreeMap::new(),
+            last_duration: watch::Sender::new(None),
+            stall_timer: Arc::default(),
+        }
     }
 
     /// Starts fetching the first parts of `list`, which the plan will probably name.
@@ -79,19 +84,25 @@ impl PartFetcher {
         let first = self.client.with_leading_endpoints(&part.urls, node_url);
         let slots =
             self.slots.entry(part.urls.first().cloned()).or_insert_with(|| Semaphore::new(PARTS_PER_REPLICA).into());
-        let (slots, last_duration) = (slots.clone(), self.last_duration.clone());
+        let (slots, last_duration, timer) = (slots.clone(), self.last_duration.clone(), self.stall_timer.clone());
         start_task(async move {
             let (_slot, started_at) = (slots.acquire().await, Instant::now());
+            let fetch_from = async |client: &Client| {
+                let started_at = Instant::now();
+                let result = fetch_part(client, &part, &timer).await;
+                result.inspect(|_| _ = last_duration.send_replace(Some(started_at.elapsed())))
+            };
             let hedge = async {
-                wait_until_late(started_at, last_duration.subscribe()).await;
-                fetch_part(&first.with_preferred_endpoint(1), &part).await
+                tokio::select! {
+                    biased;
+                    () = wait_until_late(started_at, last_duration.subscribe()) => {}
+                    () = timer.wait_for_stall() => {}
+                }
+                fetch_from(&first.with_preferred_endpoint(1)).await
             };
             tokio::select! {
                 biased;
-                result = fetch_part(&first, &part) => {
-                    last_duration.send_replace(Some(started_at.elapsed()));
-                    result
-                }
+                result = fetch_from(&first) => result,
                 Ok(sections) = hedge, if first.endpoint_count() > 1 => Ok(sections),
             }
         })
@@ -116,10 +127,10 @@ async fn wait_until_late(started_at: Instant, mut last_duration: watch::Receiver
 }
 
 /// Returns the sections of `part`, from whichever node serves them.
-async fn fetch_part(client: &Client, part: &Part) -> Result<Vec<Bytes>, ApiError> {
+async fn fetch_part(client: &Client, part: &Part, timer: &Arc<StallTimer>) -> Result<Vec<Bytes>, ApiError> {
     let mut retry_count = 0;
     loop {
-        let error = match try_fetch_part(client, part, retry_count).await {
+        let error = match try_fetch_part(client, part, timer).await {
             Ok(sections) => return Ok(sections),
             Err(error) => error,
         };
@@ -130,7 +141,7 @@ async fn fetch_part(client: &Client, part: &Part) -> Result<Vec<Bytes>, ApiError
             // The client has already tried every node before it reports that they are unavailable or unreachable.
             Some(_) => 0,
             None if matches!(error, ApiError::Unreachable { .. }) => 0,
-            None => client.endpoint_count() + MAX_TIMEOUT_DOUBLINGS,
+            None => client.endpoint_count(),
         };
         if retry_count >= max_retries {
             return Err(error);
@@ -144,10 +155,21 @@ async fn fetch_part(client: &Client, part: &Part) -> Result<Vec<Bytes>, ApiError
     }
 }
 
-async fn try_fetch_part(client: &Client, part: &Part, retry_count: usize) -> Result<Vec<Bytes>, ApiError> {
-    let response = client.send_request(&create_part_request(part.ticket.clone())).await?;
-    let timeout = FIRST_HEALTH_TIMEOUT * (1 << retry_count.min(MAX_TIMEOUT_DOUBLINGS));
-    let (mut reader, mut sections) = (FrameReader::new(response.with_health_timeout(timeout)), Vec::new());
+async fn try_fetch_part(client: &Client, part: &Part, timer: &Arc<StallTimer>) -> Result<Vec<Bytes>, ApiError> {
+    let request = create_part_request(part.ticket.clone());
+    // Until its response starts, the client watches the request itself.
+    let hold_timer = async {
+        loop {
+            timer.reset();
+            tokio::time::sleep(MIN_HEDGE_DELAY).await;
+        }
+    };
+    let response = tokio::select! {
+        biased;
+        response = client.send_request(&request) => response?,
+        never = hold_timer => never,
+    };
+    let (mut reader, mut sections) = (FrameReader::with_timer(response, timer.clone()), Vec::new());
     while sections.len() < part.section_count {
         sections.push(reader.read_frame().await?.1);
     }

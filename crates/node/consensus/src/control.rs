@@ -29,6 +29,8 @@ use crate::transport::Transport;
 /// How long a caller waits for a live majority to elect a leader.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a reader waits for the voters before it also asks the leader.
+const FALLBACK_DELAY: Duration = Duration::from_millis(50);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The settings of a node's control plane.
@@ -254,6 +256,36 @@ impl Control {
     /// version. Without a majority it fails within 2 s, and usually at once.
     pub async fn confirm_version(&self) -> Result<u64, ControlError> {
         self.member.confirm_version().await
+    }
+
+    /// Returns whether the state has everything that was committed before the call, except for later heads of the
+    /// transparency log and the audit log. That waits for no slow node, unless this one has a change to apply.
+    ///
+    /// `fallback` confirms the whole state. It decides if the voters are late or cannot tell, as during an election.
+    pub async fn confirm_for_answers(&self, fallback: impl Future<Output = bool>) -> bool {
+        let mut confirmation = std::pin::pin!(self.member.confirm_answer_state());
+        match tokio::time::timeout(FALLBACK_DELAY, &mut confirmation).await {
+            Ok(is_confirmed) => is_confirmed || fallback.await,
+            Err(_) => tokio::select! {
+                biased;
+                true = confirmation => true,
+                is_confirmed = fallback => is_confirmed,
+            },
+        }
+    }
+
+    /// Returns whether `state`, which this node had earlier, gives the same answers as its present state.
+    pub fn is_current_for_answers(&self, state: &ControlState) -> bool {
+        self.member.find_last_answer_change(state.version, self.get_state().version) == state.version
+    }
+
+    /// Runs `future`, which waits for later states. Its request stalls while this node's disk delays those.
+    pub async fn watch_disk_stalls<F: Future>(&self, future: F) -> F::Output {
+        tokio::select! {
+            biased;
+            output = future => output,
+            never = self.member.report_disk_stalls() => match never {},
+        }
     }
 
     /// Like [`Control::confirm_version`], but it waits for an election if a majority of the voters is live.

@@ -5,6 +5,7 @@
 //! any node can become a voter. Each node serves its last durable state with or without a majority.
 //! `docs/control-plane.md` describes the protocols.
 
+mod answer_changes;
 mod bootstrap;
 mod contacts;
 mod control;

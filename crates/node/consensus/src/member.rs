@@ -197,6 +197,9 @@ impl Member {
                         false => self.gate.get_last_index(),
                     })
                 }
+                Request::FindAnswerChange(request) => {
+                    respond::<FindAnswerChange>(self.handle_answer_change_search(request))
+                }
                 Request::ReadContinuity(ReadContinuity) => {
                     let position = self.era_check.has_run_since_check().then(|| self.get_applied_position());
                     respond::<ReadContinuity>(Ok(position))

@@ -89,6 +89,7 @@ define_requests! {
     StoreAnnouncement => Option<bool>,
     StoreFindings => (),
     ReadContinuity => Option<AppliedPosition>,
+    FindAnswerChange => u64,
 }
 
 /// Raft's AppendEntries.
@@ -172,6 +173,14 @@ pub(crate) struct ConfirmVersion(pub AppliedPosition);
 pub(crate) struct ReadLastIndex {
     /// Whether the voter must have run since a checked era.
     pub needs_continuity: bool,
+}
+
+/// Asks a voter for the index of its last entry after `log_id` on which an answer can depend, or else that of `log_id`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct FindAnswerChange {
+    pub log_id: LogId,
+    /// The era of the state at `log_id`.
+    pub era: u64,
 }
 
 /// Asks a voter for its position, if it has run since a checked era.

@@ -24,6 +24,7 @@ mod openapi;
 mod parts;
 mod placement;
 mod principal;
+mod progress;
 pub mod query;
 pub mod query_encoding;
 pub mod report;
@@ -125,6 +126,7 @@ pub fn build_router(node: Arc<Node>) -> Router {
             HttpError::internal("the handler panicked; see the node's log").into_response()
         }))
         .layer(middleware::from_fn_with_state(state.clone(), request_metrics::observe_request))
+        .layer(middleware::from_fn_with_state(state.node.platform.clone(), progress::send_heartbeats))
         .layer(set_header(header::CACHE_CONTROL, "no-store"))
         .layer(set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))
         .with_state(state)

@@ -8,9 +8,11 @@ use axum::response::{IntoResponse, IntoResponseParts, Response};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::parts::{FRAMES_MEDIA_TYPE, Frame, PlanParameters, QueryPlanRequest};
+use cbb_api::progress::list_header_fields;
 use cbb_api::query::ExportRequest;
 use cbb_evidence::BundleVersion;
-use futures::{FutureExt, StreamExt, stream};
+use cbb_platform::Progress;
+use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -49,7 +51,7 @@ async fn plan_export(
     Json(request): Json<ExportRequest>,
 ) -> Result<Response, HttpError> {
     check_client_version(&parameters)?;
-    let (sender, prefetch) = oneshot::channel();
+    let ((sender, prefetch), platform) = (oneshot::channel(), state.node.platform.clone());
     let mut plan = Box::pin(async move {
         let sender = parameters.prefetch.then_some(sender);
         let (result, sources, issuer) = gather_export(&state, &principal, request, sender).await?;
@@ -61,16 +63,15 @@ async fn plan_export(
         Ok(list) = prefetch => list,
     };
     let encode_frame = |frame: Frame| stream::iter(frame.encode(Bytes::new()).map(Ok));
-    let rest = plan.map(move |plan| {
-        let Ok((headers, frames)) = plan else {
-            return encode_frame(Frame::End).boxed();
-        };
-        let response = (headers, ()).into_response();
-        let fields =
-            response.headers().iter().map(|(name, it)| (name.to_string(), Bytes::copy_from_slice(it.as_bytes())));
-        encode_frame(Frame::Headers(fields.collect())).chain(frames).boxed()
+    let rest = platform.watch_progress(plan).flat_map(move |step| match step {
+        Progress::Heartbeat => encode_frame(Frame::Progress).boxed(),
+        Progress::Done(Err(_)) => encode_frame(Frame::End).boxed(),
+        Progress::Done(Ok((headers, frames))) => {
+            let fields = list_header_fields((headers, ()).into_response().headers());
+            encode_frame(Frame::Headers(fields)).chain(frames).boxed()
+        }
     });
-    Ok(respond_with_frames((), encode_frame(Frame::Prefetch(list)).chain(rest.flatten_stream()).boxed()))
+    Ok(respond_with_frames((), encode_frame(Frame::Prefetch(list)).chain(rest).boxed()))
 }
 
 /// Like `/v1/export/plan`, for the evidence of a query. It does not wait for the log or its witnesses.

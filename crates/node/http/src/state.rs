@@ -105,15 +105,28 @@ impl AppState {
     }
 
     /// Returns the confirmed control state or, without a Raft majority, the cached one. That marks a `GET` as degraded.
+    /// The heads of its logs can be old.
     pub async fn get_recent_state(&self) -> Arc<ControlState> {
         self.get_recent_state_with_warning().await.0
     }
 
+    /// Like [`Self::get_recent_state`], with the latest heads of the logs.
+    pub(crate) async fn get_recent_log_state(&self) -> Arc<ControlState> {
+        self.get_state_with_warning(self.confirm_version().await).0
+    }
+
     /// Like [`Self::get_recent_state`], and also returns a warning if the state is the cached one.
     pub(crate) async fn get_recent_state_with_warning(&self) -> (Arc<ControlState>, Option<Warning>) {
-        let confirmation =
-            tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version_across_election()).await;
-        let (state, is_confirmed) = (self.node.control.get_state(), matches!(confirmation, Ok(Ok(_))));
+        self.get_state_with_warning(self.node.control.confirm_for_answers(self.confirm_version()).await)
+    }
+
+    async fn confirm_version(&self) -> bool {
+        let confirmation = self.node.control.confirm_version_across_election();
+        matches!(tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await, Ok(Ok(_)))
+    }
+
+    fn get_state_with_warning(&self, is_confirmed: bool) -> (Arc<ControlState>, Option<Warning>) {
+        let state = self.node.control.get_state();
         if !is_confirmed {
             let _ = UNCONFIRMED_VERSION.try_with(|version| version.set(Some(state.version)));
         }

@@ -32,7 +32,7 @@ impl Cluster {
             let state = self.control.get_state();
             state.is_being_restored() || state.find_open_gap().is_some()
         };
-        let is_current = !is_incomplete() && self.confirm_version().await;
+        let is_current = !is_incomplete() && self.confirm_for_answers().await;
         // The check of the era also commits the lost history's expiries, which even an unconfirmed answer enforces.
         let needs_check = is_current || self.control.get_state().find_open_gap().is_some();
         needs_check && self.control.confirm_lineage().await && is_current && !is_incomplete()
@@ -42,6 +42,11 @@ impl Cluster {
     pub(crate) fn has_live_majority(&self) -> bool {
         let voters = self.control.get_status().voters;
         voters.iter().filter(|&&node| self.control.is_node_live(node)).count() > voters.len() / 2
+    }
+
+    /// Like [`Self::confirm_version`], except that the heads of the logs can be old.
+    pub(crate) async fn confirm_for_answers(&self) -> bool {
+        self.control.confirm_for_answers(self.confirm_version()).await
     }
 
     /// Returns whether this node's state has everything that was committed before the call.
@@ -76,10 +81,14 @@ impl Cluster {
         }
     }
 
-    /// Sorts `nodes` so that this node comes first, and nodes that are down come last.
+    /// Returns a key that sorts the nodes that are down last, and the late ones before those.
+    pub(crate) fn rank_responsiveness(&self, node: NodeId) -> (bool, bool) {
+        (!self.control.is_node_live(node), self.mesh.get_late_nodes().contains(node))
+    }
+
+    /// Sorts `nodes` by their responsiveness, and this node before its equals.
     pub(crate) fn sort_by_preference(&self, nodes: &mut [NodeId]) {
-        let (local_node, control) = (self.mesh.get_node_id(), &self.control);
-        nodes.sort_by_cached_key(|&node| (node != local_node, !control.is_node_live(node)));
+        nodes.sort_by_cached_key(|&node| (self.rank_responsiveness(node), node != self.mesh.get_node_id()));
     }
 
     pub(crate) fn get_call_timeout(&self, node: NodeId) -> Duration {

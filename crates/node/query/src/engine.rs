@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_consensus::Control;
-use cbb_control_state::ControlState;
 use cbb_evidence::{Answer, EvidenceError, Selection, SiteScope};
 use cbb_format::ChainId;
 use cbb_platform::{Permit, Platform, WorkClass};
@@ -96,17 +95,6 @@ impl Engine {
         }
         is_registered
     }
-}
-
-/// Returns whether two versions of the state agree in all that an answer depends on. Most differ only in the log's head.
-fn has_same_registry(left: &ControlState, right: &ControlState) -> bool {
-    (left.registry_version, left.findings.len()) == (right.registry_version, right.findings.len())
-        && Arc::ptr_eq(&left.transparency.settings, &right.transparency.settings)
-        && left.expiry_set.is_same_version(&right.expiry_set)
-        && left.imports.deferred_expiries.is_same_version(&right.imports.deferred_expiries)
-        && left.imports.start_version == right.imports.start_version
-        && left.revocation_heads.is_same_version(&right.revocation_heads)
-        && left.shards.iter().map(Arc::as_ptr).eq(right.shards.iter().map(Arc::as_ptr))
 }
 
 /// Answers queries, and serves this node's data to the queries of others. Clones share one engine.
@@ -324,7 +312,7 @@ impl ScopedEngine {
         let timer = session.timer.clone();
         let confirmation = async {
             let is_confirmed = self.0.cluster.confirm_state().await;
-            let is_current = is_confirmed && has_same_registry(&state, &self.0.cluster.control.get_state());
+            let is_current = is_confirmed && self.0.cluster.control.is_current_for_answers(&state);
             is_current.then_some(()).ok_or(is_confirmed)
         };
         let result = tokio::try_join!(biased; confirmation, async { Ok(attempt(session).await) });
@@ -365,39 +353,6 @@ impl ScopedEngine {
             is_state_confirmed,
             shards,
             fetcher,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-
-    use cbb_control_state::{Command, Fleet, ImportCommand};
-    use cbb_expiry::{ExpiryChange, Release};
-    use cbb_format::{ChainId, FleetId, SequenceRange, StreamClass};
-
-    use super::*;
-
-    #[test]
-    fn change_of_the_expiries_or_a_new_import_outdates_an_answer() {
-        let fleet = Fleet { name: "fleet".to_owned(), id: FleetId(Default::default()), secret_seed: [0; 32] };
-        let old = ControlState::new(fleet);
-        let mut new = old.clone();
-        assert!(has_same_registry(&old, &new));
-        let sequences = vec![SequenceRange::new(1, 5)].into();
-        let release = Release { class: StreamClass::Sealed, sequences, received_until: Default::default() };
-        assert!(new.expiry_set.apply_change(ExpiryChange::Release { chain: ChainId([1; 32]), release }));
-        assert!(!has_same_registry(&old, &new));
-        assert!(has_same_registry(&new, &new.clone()));
-        let release = Release { class: StreamClass::Sealed, sequences: Default::default(), received_until: 0 };
-        let changes = vec![ExpiryChange::Release { chain: ChainId([1; 32]), release }];
-        for command in [
-            ImportCommand::Begin { name: "disk".to_owned(), robots: ["cart".to_owned()].into(), time: 0 },
-            ImportCommand::DeferExpiries { known_holds: Default::default(), changes },
-        ] {
-            let mut new = old.clone();
-            new.apply(Command::Import(command)).unwrap();
-            assert!(!has_same_registry(&old, &new));
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{NodeId, StreamKey};
-use cbb_protocol::{Rpc, collect_replies};
+use cbb_protocol::Rpc;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -75,7 +75,8 @@ impl HolderClient {
             }
             result.inspect_err(|cause| tracing::debug!(%node, method = R::METHOD, cause, "replica did not answer")).ok()
         };
-        let (node, output) = collect_replies(holders, 1, HEDGE_DELAY, call, |_| true).await.pop()?;
+        let (node, output) =
+            self.cluster.mesh.get_late_nodes().collect_replies(holders, 1, HEDGE_DELAY, call, |_| true).await.pop()?;
         holders.sort_by_key(|holder| *holder != node);
         Some(output)
     }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use cbb_api::parts::{Frame, Part, PartList};
 use cbb_evidence::{Answer, PartSection, Redaction, StreamedEntries};
 use cbb_format::{NANOSECONDS_PER_SECOND, NodeId, SigningKey};
+use cbb_platform::{Platform, Progress};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::engine::Engine;
@@ -108,7 +109,7 @@ impl PartIssuer {
         let mut expires_at = self.issued_at + TICKET_LIFETIME_NS;
         for (_, byte_count, sections) in parts {
             let mut nodes = engine.list_replicas(&sections[0]);
-            nodes.sort_by_key(|&node| (!engine.cluster.control.is_node_live(node), loads.get(&node).copied()));
+            nodes.sort_by_cached_key(|&node| (engine.cluster.rank_responsiveness(node), loads.get(&node).copied()));
             nodes.first().into_iter().for_each(|&node| *loads.entry(node).or_insert(0) += byte_count);
             expires_at += byte_count as i64 * TICKET_LIFETIME_PER_BYTE_NS;
             let (ticket, section_count) =
@@ -164,6 +165,25 @@ pub(crate) fn encode_frames(frames: impl Stream<Item = io::Result<(Frame, Bytes)
     frames.map_ok(|(frame, attachment)| stream::iter(frame.encode(attachment).map(Ok))).try_flatten().boxed()
 }
 
+/// Returns a frame for each of `sections`, and heartbeats while the next section is read.
+fn insert_progress_frames(
+    platform: &Platform,
+    sections: Body,
+) -> impl Stream<Item = io::Result<(Frame, Bytes)>> + use<> {
+    let platform = platform.clone();
+    let watch_next = move |sections: Body| platform.watch_progress(sections.into_future()).boxed();
+    stream::unfold((watch_next(sections), watch_next), |(mut steps, watch_next)| async move {
+        let frame = match steps.next().await? {
+            Progress::Heartbeat => Ok((Frame::Progress, Bytes::new())),
+            Progress::Done((section, rest)) => {
+                steps = watch_next(rest);
+                section?.map(|section| (Frame::Section, section))
+            }
+        };
+        Some((frame, (steps, watch_next)))
+    })
+}
+
 impl ScopedEngine {
     /// Starts a request of `user`, whose parts withhold what `redaction` names.
     pub fn create_part_issuer(&self, user: &str, redaction: Redaction) -> PartIssuer {
@@ -183,10 +203,12 @@ impl ScopedEngine {
             .ok_or_else(|| QueryError::Overloaded("other readers leave this node no slot for a part; retry".into()))?;
         // A ticket can be older than an expiry. Like a query, the issuer and a node without a majority go on unconfirmed.
         let cluster = &engine.cluster;
-        if !cluster.confirm_version().await && issuer != cluster.mesh.get_node_id() && cluster.has_live_majority() {
+        let is_confirmed = cluster.confirm_for_answers().await;
+        if !is_confirmed && issuer != cluster.mesh.get_node_id() && cluster.has_live_majority() {
             return Err(QueryError::Unavailable("this node cannot confirm its expiry set; ask another node".into()));
         }
         let sections = engine.stream_sections(list_requests(ticket, sections, &key, self.2), MAX_CONCURRENT_SECTIONS);
-        Ok(start_body(encode_frames(sections.map_ok(|section| (Frame::Section, section))), slot))
+        let frames = insert_progress_frames(&cluster.platform, sections.boxed());
+        Ok(start_body(encode_frames(frames), slot))
     }
 }

@@ -26,6 +26,8 @@ use crate::views::{StreamViews, group_by_stream};
 
 /// The timeout of the index lookup of a third replica. Past it, the query saves what only one replica was seen to hold.
 const SPARE_LOOKUP_TIMEOUT: Duration = Duration::from_millis(300);
+/// The same for a replica that has just been late.
+const LATE_SPARE_LOOKUP_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_CONCURRENT_REPAIRS: usize = 32;
 
 type Streams = BTreeMap<StreamKey, StreamViews>;
@@ -188,7 +190,15 @@ impl Planner {
         let spare_reply = (self.shards.cluster.control.is_node_live(spare_node) && !request.read.robots.is_empty())
             .then(|| {
                 let mesh = self.shards.cluster.mesh.clone();
-                spawn_task(async move { mesh.call(spare_node, &request, SPARE_LOOKUP_TIMEOUT).await })
+                let is_late = mesh.get_late_nodes().contains(spare_node);
+                let timeout = if is_late { LATE_SPARE_LOOKUP_TIMEOUT } else { SPARE_LOOKUP_TIMEOUT };
+                spawn_task(async move {
+                    let reply = mesh.call(spare_node, &request, timeout).await;
+                    if reply.is_err() && !is_late {
+                        mesh.get_late_nodes().insert(spare_node);
+                    }
+                    reply
+                })
             });
 
         let QuorumReplies { replies, is_quorum, complete_since } = self.shards.read_quorum(shard, lookup).await?;

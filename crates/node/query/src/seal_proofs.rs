@@ -11,7 +11,7 @@ use cbb_evidence::{DecodedRobot, FirstLeafEnds};
 use cbb_format::{ChainId, RobotId, Seal, SequenceRange, StreamClass, StreamKey};
 use cbb_merkle::{LogProofs, RangeLeaf, WitnessView, format_log_scope};
 use cbb_platform::WorkClass;
-use cbb_protocol::{Rpc, TrafficClass, collect_replies};
+use cbb_protocol::{Rpc, TrafficClass};
 use cbb_transparency::RangeRequest;
 use futures::future::{RemoteHandle, join_all};
 use serde::{Deserialize, Serialize};
@@ -231,7 +231,13 @@ async fn read_seals(session: &Session, requests: Vec<(Arc<Robot>, u64)>) -> BTre
         };
         let has_all =
             |replies: &[(_, Vec<Option<Seal>>)]| replies.iter().any(|(_, seals)| seals.iter().all(Option::is_some));
-        let replies = collect_replies(&nodes, 1, SEAL_HEDGE_DELAY, call, has_all).await;
+        let replies = session
+            .shards
+            .cluster
+            .mesh
+            .get_late_nodes()
+            .collect_replies(&nodes, 1, SEAL_HEDGE_DELAY, call, has_all)
+            .await;
         let answered = replies.into_iter().flat_map(|(_, seals)| seals.into_iter().zip(&request.0));
         let mut seals: BTreeMap<RobotId, Vec<Seal>> = BTreeMap::new();
         answered.for_each(|(seal, (stream, _))| seals.entry(stream.robot).or_default().extend(seal));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cbb_control_state::{ControlState, QUORUM_SIZE, ReplicaSet, Robot, Shard};
 use cbb_format::{ChainId, NodeId};
-use cbb_protocol::{Rpc, collect_replies};
+use cbb_protocol::Rpc;
 
 use crate::QueryError;
 use crate::cluster::Cluster;
@@ -79,7 +79,15 @@ impl ShardClient {
         let call = |node| async move {
             self.cluster.mesh.call(node, request, self.cluster.get_call_timeout(node)).await.ok()?.ok()
         };
-        Some(collect_replies(nodes, 1, METADATA_HEDGE_DELAY, call, |_| true).await.pop()?.1)
+        Some(
+            self.cluster
+                .mesh
+                .get_late_nodes()
+                .collect_replies(nodes, 1, METADATA_HEDGE_DELAY, call, |_| true)
+                .await
+                .pop()?
+                .1,
+        )
     }
 
     /// Returns the robot that a citation of `chain` refers to.
@@ -127,7 +135,12 @@ impl ShardClient {
         };
         let initial_count = if shard.previous.is_empty() { QUORUM_SIZE } else { nodes.len() };
         let is_sufficient = |responses: &[_]| is_quorum(responses) || find_newer_version(responses).is_some();
-        let responses = collect_replies(&nodes, initial_count, METADATA_HEDGE_DELAY, call, is_sufficient).await;
+        let responses = self
+            .cluster
+            .mesh
+            .get_late_nodes()
+            .collect_replies(&nodes, initial_count, METADATA_HEDGE_DELAY, call, is_sufficient)
+            .await;
 
         for (_, response) in &responses {
             if let ShardResponse::TooLarge { entry_count } = response {

@@ -26,6 +26,7 @@ use crate::context::Context;
 use crate::cosignatures::{AttestedCheckpoint, SizedCheckpoint};
 use crate::error::skip_lost;
 use crate::log_reader::{LogReader, sign_frontier};
+use crate::records::HEDGE_DELAY;
 use crate::rosters::RosterSource;
 use crate::search::CountIncreases;
 use crate::sequencer::{RequestRosters, Round};
@@ -35,8 +36,6 @@ const MAX_CONCURRENT_SHARDS: usize = 64;
 const MAX_CONCURRENT_ROUNDS: usize = 8;
 /// How long a replica may take to search its trees. On another node, each step of the search would transfer one.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same if this node is a replica too.
-const PEER_TIMEOUT: Duration = Duration::from_millis(100);
 const ROSTER_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// Rosters are logged at least every 20 rounds. A site that has none after this many did not exist yet.
 const MAX_ROSTER_SEARCH_ROUNDS: usize = 64;
@@ -67,11 +66,11 @@ pub struct ProofRequest {
 }
 
 /// The requested entries of one shard.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct ShardRanges(BTreeMap<(RobotId, ChainId), SequenceSet>);
 
 /// Asks a replica, which has the shard's trees, for the proofs of `ranges`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct ProveShard {
     history: Arc<History>,
     ranges: ShardRanges,
@@ -201,7 +200,7 @@ fn group_by_shard(state: &ControlState, ranges: &[RangeRequest]) -> BTreeMap<Sha
 impl Context {
     pub async fn prove(&self, request: &ProofRequest) -> Result<LogProofs, LogError> {
         let deadline = Instant::now() + request.timeout;
-        let state = self.wait_until_logged(request, deadline).await?;
+        let state = self.control.watch_disk_stalls(self.wait_until_logged(request, deadline)).await?;
         if state.transparency.is_suspended() {
             return Err(LogError::Suspended("it has no head to sign".to_owned()));
         }
@@ -221,7 +220,7 @@ impl Context {
 
         let last_index =
             shards.iter().map(|proof| proof.log_index).chain(roster.iter().map(|proof| proof.log_index)).max();
-        self.wait_until_cosigned(last_index, deadline).await;
+        self.control.watch_disk_stalls(self.wait_until_cosigned(last_index, deadline)).await;
 
         let mut assembler = Assembler::new(LogReader::new(self, self.control.get_state()));
         assembler.add_shards(shards).await?;
@@ -334,17 +333,22 @@ impl Context {
     ) -> Result<ShardReply, LogError> {
         let request = ProveShard { history: state.transparency.get_trees(shard), ranges, window_end_ns, needs_seals };
         let replicas = state.shards.get(shard).map_or(&[][..], |shard| &shard.replicas);
+        let (local_node, late_nodes) = (self.mesh.get_node_id(), self.mesh.get_late_nodes());
         // The first live replica built the trees, and has the recent ones decoded and hashed.
-        for &node in replicas.iter().filter(|&&node| self.control.is_node_live(node)) {
-            if node == self.mesh.get_node_id() {
-                break;
+        let mut nodes = Vec::from_iter(replicas.iter().copied().filter(|&node| self.control.is_node_live(node)));
+        nodes.sort_by_cached_key(|&node| late_nodes.contains(node));
+        let request = &request;
+        let call = |node| async move {
+            match node == local_node {
+                true => Some(self.search_trees(request.clone()).await),
+                false => self.mesh.call(node, request, REPLICA_TIMEOUT).await.ok()?.ok().map(Ok),
             }
-            let timeout = if replicas.contains(&self.mesh.get_node_id()) { PEER_TIMEOUT } else { REPLICA_TIMEOUT };
-            if let Ok(Ok(proofs)) = self.mesh.call(node, &request, timeout).await {
-                return Ok(proofs);
-            }
+        };
+        let has_proofs = |replies: &[(_, Result<_, _>)]| replies.iter().any(|(_, result)| result.is_ok());
+        match late_nodes.collect_replies(&nodes, 1, HEDGE_DELAY, call, has_proofs).await.pop() {
+            Some((_, result)) => result,
+            None => self.search_trees(request.clone()).await,
         }
-        self.search_trees(request).await
     }
 
     async fn search_trees(&self, request: ProveShard) -> Result<ShardReply, LogError> {

@@ -20,6 +20,8 @@ use crate::LogError;
 use crate::context::Context;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a replica may take for a read of the log before the next one is asked too.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const CACHE_BYTES: usize = 64 << 20;
 /// About how much larger a decoded record is than its encoding, with the tree built from it.
 const DECODED_SIZE_FACTOR: usize = 4;
@@ -217,11 +219,17 @@ impl Context {
         let shard = state.shards.get(address.shard).ok_or(LogError::Lost { address })?;
         let request = ReadSegment { robot: shard.recorder_robot, address, epoch: shard.epoch };
         let mut nodes = Vec::from_iter(shard.list_nodes());
-        nodes.sort_by_key(|&node| (node != self.mesh.get_node_id(), !self.control.is_node_live(node)));
+        let (request, late_nodes) = (&request, self.mesh.get_late_nodes());
+        nodes.sort_by_cached_key(|&node| {
+            (!self.control.is_node_live(node), late_nodes.contains(node), node != self.mesh.get_node_id())
+        });
+        let call = |node| async move {
+            Some(self.mesh.call(node, request, READ_TIMEOUT).await.map_err(|error| error.to_string()).flatten())
+        };
+        let has_segment = |replies: &[(_, _)]| replies.iter().any(|(_, reply)| matches!(reply, Ok(Some(_))));
         let mut error = LogError::Lost { address };
-        for node in nodes {
-            let response = self.mesh.call(node, &request, READ_TIMEOUT).await;
-            match response.map_err(|error| error.to_string()).flatten() {
+        for (node, reply) in late_nodes.collect_replies(&nodes, 1, HEDGE_DELAY, call, has_segment).await {
+            match reply {
                 Ok(Some(bytes)) => return Ok(bytes),
                 Ok(None) => {}
                 Err(_) if self.control.is_declared_lost(node) => {}

@@ -1,9 +1,9 @@
 //! The HTTP client and its failover between nodes.
 //!
-//! A paused node accepts connections and never answers, and a slow query looks
-//! the same. So while a request is outstanding the client sends health checks
-//! to its node, and when one is late it also sends the request to the next
-//! node. The first response wins. Every route is idempotent for this reason.
+//! A paused node accepts connections and never answers, and a long query would
+//! look the same. So a node sends [heartbeats](crate::progress) for each request,
+//! and when they lag the client also sends the request to the next node. The
+//! first response wins. Every route is idempotent for this reason.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -24,12 +24,13 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::degradation::Degradation;
 use crate::error::describe_root_cause;
 use crate::gaps::UnarchivedChange;
+use crate::progress::{PROGRESS_HEADER, StallTimer, read_head};
 use crate::{ApiError, ClientConfig, ConfigError, ErrorBody, ErrorCode, Response};
 
 /// Delay before each health check of a node that has an outstanding request.
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A health check slower than this starts the request on the next node too.
-const HEDGE_TIMEOUT: Duration = Duration::from_millis(250);
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A request with a larger body has no heartbeats and no hedge, because the client cannot see its upload advance.
+const MAX_HEDGED_BODY_BYTES: usize = 64 << 10;
 /// A health check slower than this abandons the request on that node.
 pub(crate) const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The endpoints that get a request without a health check first: as many as a shard has replicas.
@@ -83,6 +84,10 @@ impl Request {
         Self { accepted_encoding: Some(coding), ..self }
     }
 
+    fn can_hedge(&self) -> bool {
+        self.body.as_ref().is_none_or(|(_, body)| body.len() <= MAX_HEDGED_BODY_BYTES)
+    }
+
     /// Adds a query parameter if `value` is present.
     pub fn with_parameter(mut self, name: &str, value: Option<impl ToString>) -> Self {
         self.query.extend(value.map(|value| (name.to_owned(), value.to_string())));
@@ -117,19 +122,19 @@ impl Endpoint {
         url
     }
 
-    /// Returns whether a health check ends within `health_timeout`.
+    /// Returns whether a health check ends within [`UNRESPONSIVE_TIMEOUT`].
     ///
     /// A refused connection counts as an answer: a node that is shutting down
     /// closes its listener and still finishes its requests.
-    async fn is_responsive(&self, health_timeout: Duration) -> bool {
-        timeout(health_timeout, self.send_request(self.http.get(self.build_url("/health")))).await.is_ok()
+    async fn is_responsive(&self) -> bool {
+        timeout(UNRESPONSIVE_TIMEOUT, self.send_request(self.http.get(self.build_url("/health")))).await.is_ok()
     }
 
-    /// Returns once a health check has taken longer than `health_timeout`.
-    pub(crate) async fn wait_until_unresponsive(&self, health_timeout: Duration) {
+    /// Returns once a health check has taken longer than [`UNRESPONSIVE_TIMEOUT`].
+    pub(crate) async fn wait_until_unresponsive(&self) {
         loop {
             sleep(HEALTH_CHECK_INTERVAL).await;
-            if !self.is_responsive(health_timeout).await {
+            if !self.is_responsive().await {
                 return;
             }
         }
@@ -310,24 +315,26 @@ impl Client {
     fn order_endpoints(&self) -> impl Stream<Item = usize> {
         let (count, first_index) = (self.endpoints.len(), self.preferred_index.load(Ordering::Relaxed));
         let indexes = (0..count).map(move |offset| (first_index + offset) % count);
-        let check = move |index: usize| async move {
-            self.endpoints[index].is_responsive(UNRESPONSIVE_TIMEOUT).await.then_some(index)
-        };
+        let check = move |index: usize| async move { self.endpoints[index].is_responsive().await.then_some(index) };
         let checked = indexes.clone().skip(UNCHECKED_ENDPOINT_COUNT).map(check).collect::<FuturesUnordered<_>>();
         stream::iter(indexes.take(UNCHECKED_ENDPOINT_COUNT)).chain(checked.filter_map(std::future::ready))
     }
 
     async fn try_each_endpoint(&self, request: &Request) -> Result<Response, ApiError> {
         let mut indexes = std::pin::pin!(self.order_endpoints().fuse());
-        let mut started_index: Option<usize> = None;
+        // That of the latest attempt, until any attempt ends.
+        let mut stall_timer: Option<Arc<StallTimer>> = None;
         let mut attempts = FuturesUnordered::new();
         let mut failures = Vec::new();
         let mut unavailable_error = None;
         let mut first_result = None;
         loop {
+            // The last of these attempts is on a node that has answered a health check.
+            let can_hedge = request.can_hedge() && attempts.len() <= UNCHECKED_ENDPOINT_COUNT;
             let choose_next = async {
-                if let Some(index) = started_index {
-                    self.endpoints[index].wait_until_unresponsive(HEDGE_TIMEOUT).await;
+                if let Some(timer) = &stall_timer {
+                    can_hedge.then_some(())?;
+                    timer.wait_for_stall().await;
                 }
                 indexes.next().await
             };
@@ -335,13 +342,13 @@ impl Client {
                 biased;
                 Some(finished) = attempts.next() => Some(finished),
                 Some(index) = choose_next => {
-                    attempts.push(async move { (index, self.try_endpoint(index, request).await) });
-                    started_index = Some(index);
+                    let timer = stall_timer.insert(Arc::default()).clone();
+                    attempts.push(async move { (index, self.try_endpoint(index, request, &timer).await) });
                     continue;
                 }
                 else => None,
             };
-            started_index = None;
+            stall_timer = None;
             match finished {
                 None => {
                     // A node that is cut off is also idle, so its answer must not win by the others' overload.
@@ -370,7 +377,7 @@ impl Client {
         }
     }
 
-    async fn try_endpoint(&self, index: usize, request: &Request) -> Result<Response, ApiError> {
+    async fn try_endpoint(&self, index: usize, request: &Request, timer: &StallTimer) -> Result<Response, ApiError> {
         let endpoint = self.endpoints[index].clone();
         let unreachable =
             |cause: String| ApiError::Unreachable { failures: vec![format!("{}: {cause}", endpoint.base_url)] };
@@ -385,14 +392,21 @@ impl Client {
         if let Some((content_type, body)) = &request.body {
             builder = builder.header(CONTENT_TYPE, *content_type).body(body.clone());
         }
-        let inner = tokio::select! {
-            sent = endpoint.send_request(builder) => sent.map_err(unreachable)?,
-            () = endpoint.wait_until_unresponsive(UNRESPONSIVE_TIMEOUT) => {
+        if request.can_hedge() {
+            builder = builder.header(PROGRESS_HEADER, "1");
+        }
+        let exchange = async {
+            let mut inner = endpoint.send_request(builder).await?;
+            Ok((read_head(&mut inner, timer).await?, inner))
+        };
+        let (head, inner) = tokio::select! {
+            result = exchange => result.map_err(unreachable)?,
+            () = endpoint.wait_until_unresponsive() => {
                 return Err(unreachable(format!("no answer within {UNRESPONSIVE_TIMEOUT:?}")));
             }
         };
-        let status = inner.status();
-        let mut response = Response::new(inner, endpoint.clone());
+        let status = head.status;
+        let mut response = Response::new(head, inner, endpoint.clone());
         if status.is_success() {
             return Ok(response);
         }
@@ -444,13 +458,10 @@ fn create_tls_config(roots: rustls::RootCertStore) -> rustls::ClientConfig {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::progress::{HEARTBEAT, STALL_TIMEOUT, encode_head};
 
-    #[tokio::test(start_paused = true)]
-    async fn finds_the_only_reachable_node_without_a_timeout_for_each_other() {
-        let transport: Transport = Arc::new(|request| match request.url().port() {
-            Some(50) => Box::pin(async { Ok(http::Response::new("answer").into()) }),
-            _ => Box::pin(std::future::pending()),
-        });
+    /// Returns a client of the ports 1 to 50.
+    fn create_client(transport: Transport) -> Client {
         let http =
             reqwest::Client::builder().tls_backend_preconfigured(create_tls_config(rustls::RootCertStore::empty()));
         let http = http.build().unwrap();
@@ -459,16 +470,51 @@ mod tests {
             http: http.clone(),
             transport: Some(transport.clone()),
         };
-        let client = Client {
+        Client {
             endpoints: (1..=50).map(create_endpoint).collect(),
             authorization: None,
             preferred_index: Arc::default(),
             retry_timeout: Duration::ZERO,
             handle_cached_response: || {},
             handle_unarchived_change: |_| {},
-        };
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn finds_the_only_reachable_node_without_a_timeout_for_each_other() {
+        let client = create_client(Arc::new(|request| match request.url().port() {
+            Some(50) => Box::pin(async { Ok(http::Response::new("answer").into()) }),
+            _ => Box::pin(std::future::pending()),
+        }));
         let start = Instant::now();
         assert_eq!(client.fetch_bytes(&Request::get("/v1/sites")).await.unwrap(), "answer");
-        assert_eq!(start.elapsed(), (HEALTH_CHECK_INTERVAL + HEDGE_TIMEOUT) * UNCHECKED_ENDPOINT_COUNT as u32);
+        assert_eq!(start.elapsed(), STALL_TIMEOUT * UNCHECKED_ENDPOINT_COUNT as u32);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_request_is_hedged_only_if_its_heartbeats_lag() {
+        for (interval_ms, expected) in [(50, "first"), (80, "first"), (160, "second"), (9000, "second")] {
+            let client = create_client(Arc::new(move |request| {
+                let response = http::Response::builder();
+                let response = match (request.url().path(), request.url().port()) {
+                    ("/v1/sites", Some(1)) => {
+                        let delay = move |chunk| async move {
+                            sleep(Duration::from_millis(interval_ms)).await;
+                            Ok::<_, std::io::Error>(chunk)
+                        };
+                        // The head arrives in two chunks, the second together with the body.
+                        let head = encode_head(reqwest::StatusCode::OK, &Default::default());
+                        let end = [head.slice(..3), [&head[3..], b"first"].concat().into()];
+                        let chunks = std::iter::repeat_n(Bytes::from_static(HEARTBEAT), 200).chain(end);
+                        let frames = stream::iter(chunks.map(http_body::Frame::data)).then(delay);
+                        let body = reqwest::Body::wrap(http_body_util::StreamBody::new(frames));
+                        response.header(PROGRESS_HEADER, "1").body(body)
+                    }
+                    _ => response.body("second".into()),
+                };
+                Box::pin(std::future::ready(Ok(response.unwrap().into())))
+            }));
+            assert_eq!(client.fetch_bytes(&Request::get("/v1/sites")).await.unwrap(), expected, "{interval_ms} ms");
+        }
     }
 }

@@ -20,6 +20,7 @@ pub mod log;
 pub mod nodes;
 pub mod operations;
 pub mod parts;
+pub mod progress;
 pub mod query;
 pub mod robots;
 pub mod salvage;

@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 
 use crate::client::{Endpoint, UNRESPONSIVE_TIMEOUT};
 use crate::error::{ApiError, describe_root_cause};
+use crate::progress::Head;
 
 /// The size up to which the TLS records of a body are joined into one chunk.
 const CHUNK_BYTES: usize = 256 << 10;
@@ -22,8 +23,8 @@ pub struct Response {
     endpoint: Endpoint,
     /// An empty chunk ends the body.
     chunks: mpsc::Receiver<Result<Bytes, ApiError>>,
-    /// A health check slower than this interrupts the body. `None` if the body has its own checks.
-    pub(crate) health_timeout: Option<Duration>,
+    /// Whether the body comes straight from the node, and so fails when the node stops answering health checks.
+    is_direct: bool,
     _receiving_task: JoinSet<()>,
 }
 
@@ -45,8 +46,8 @@ async fn receive_chunk(response: &mut reqwest::Response) -> reqwest::Result<Byte
 impl Response {
     /// Starts receiving the body in a task, which the runtime keeps on the connection's thread. A
     /// reader on another thread would cost two wake-ups per 16 KiB, which limits it to 300 MB/s.
-    pub(crate) fn new(response: reqwest::Response, endpoint: Endpoint) -> Self {
-        let (headers, base_url) = (response.headers().clone(), endpoint.base_url.clone());
+    pub(crate) fn new(head: Head, response: reqwest::Response, endpoint: Endpoint) -> Self {
+        let base_url = endpoint.base_url.clone();
         let body = stream::try_unfold(response, |mut response| async move {
             let chunk = receive_chunk(&mut response).await?;
             Ok((!chunk.is_empty()).then_some((chunk, response)))
@@ -55,7 +56,8 @@ impl Response {
             endpoint: base_url.to_string(),
             cause: describe_root_cause(&error),
         };
-        Self::start(headers, endpoint, body.map_err(interrupt)).with_health_timeout(UNRESPONSIVE_TIMEOUT)
+        let body = stream::iter([Ok(head.first_chunk)]).chain(body.map_err(interrupt));
+        Self { is_direct: true, ..Self::start(head.headers, endpoint, body) }
     }
 
     fn start(
@@ -74,7 +76,7 @@ impl Response {
                 }
             }
         });
-        Self { headers, endpoint, chunks, health_timeout: None, _receiving_task: task }
+        Self { headers, endpoint, chunks, is_direct: false, _receiving_task: task }
     }
 
     /// Returns a response with the same headers, and the body that `convert` makes of this one.
@@ -92,11 +94,6 @@ impl Response {
     {
         let endpoint = self.endpoint.clone();
         move |headers, body| Self::start(headers, endpoint, body)
-    }
-
-    /// Interrupts a stalled body as soon as a health check of its node takes longer than `timeout`.
-    pub fn with_health_timeout(self, timeout: Duration) -> Self {
-        Self { health_timeout: Some(timeout), ..self }
     }
 
     /// Returns the rest of the body.
@@ -121,15 +118,14 @@ impl Response {
     /// A slow node is awaited for as long as it answers health checks. A
     /// truncated body is an error, never a normal end.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ApiError> {
-        let timeout = self.health_timeout.unwrap_or_default();
         let cause = tokio::select! {
             biased;
             chunk = self.chunks.recv() => match chunk {
                 Some(chunk) => return Ok(Some(chunk?).filter(|chunk| !chunk.is_empty())),
                 None => "its reader has failed".to_owned(),
             },
-            () = self.endpoint.wait_until_unresponsive(timeout), if self.health_timeout.is_some() => {
-                format!("no answer to a health check within {timeout:?}")
+            () = self.endpoint.wait_until_unresponsive(), if self.is_direct => {
+                format!("no answer to a health check within {UNRESPONSIVE_TIMEOUT:?}")
             }
         };
         Err(ApiError::Interrupted { endpoint: self.endpoint().to_owned(), cause })

@@ -113,3 +113,6 @@ impl Load {
         world.fabric.heal();
     }
 }
+
+#[cfg(test)]
+mod slow_node_tests;

@@ -17,8 +17,15 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
-/// The share of packets that need a retransmission.
-const RETRANSMISSION_PROBABILITY: f64 = 0.005;
+/// The retransmissions between healthy hosts.
+const RETRANSMISSION_DELAY: PacketDelay = PacketDelay { probability: 0.005, max_ms: 250 };
+
+/// The share of packets that are late, and their longest delay.
+#[derive(Clone, Copy)]
+pub struct PacketDelay {
+    pub probability: f64,
+    pub max_ms: u64,
+}
 
 /// A machine's number. Its address is `host-NUMBER:PORT`.
 pub type HostId = usize;
@@ -100,6 +107,8 @@ pub struct Fabric {
     /// By address.
     listeners: Mutex<BTreeMap<String, (Process, Backlog)>>,
     random: Mutex<StdRng>,
+    /// Replaces [`RETRANSMISSION_DELAY`] for the packets from and to each host.
+    packet_delays: Mutex<BTreeMap<HostId, PacketDelay>>,
     /// The number of connections that a firewall has refused.
     pub rejection_count: AtomicUsize,
 }
@@ -110,6 +119,7 @@ impl Fabric {
             topology: watch::Sender::default(),
             listeners: Mutex::default(),
             random: Mutex::new(random),
+            packet_delays: Mutex::default(),
             rejection_count: 0.into(),
         })
     }
@@ -141,6 +151,11 @@ impl Fabric {
 
     pub fn set_silent(&self, host: HostId, is_silent: bool) {
         self.change_topology([host], |topology| update_set(&mut topology.silent, host, is_silent));
+    }
+
+    #[cfg(test)]
+    pub fn set_packet_delay(&self, host: HostId, delay: Option<PacketDelay>) {
+        self.packet_delays.lock().insert(host, delay.unwrap_or(RETRANSMISSION_DELAY));
     }
 
     pub fn set_rejected(&self, mut hosts: [HostId; 2], is_rejected: bool) {
@@ -185,8 +200,11 @@ impl Fabric {
     /// Waits as long as a packet from `source` takes to reach `destination`.
     async fn transmit(&self, source: HostId, destination: HostId) {
         let delay_ms = {
-            let mut random = self.random.lock();
-            let maximum = if random.random_bool(RETRANSMISSION_PROBABILITY) { 250 } else { 3 };
+            let (mut random, delays) = (self.random.lock(), self.packet_delays.lock());
+            let delays = [source, destination].into_iter().filter_map(|host| delays.get(&host));
+            let delay = delays.max_by(|left, right| left.probability.total_cmp(&right.probability));
+            let PacketDelay { probability, max_ms } = *delay.unwrap_or(&RETRANSMISSION_DELAY);
+            let maximum = if random.random_bool(probability) { max_ms } else { 3 };
             random.random_range(0..maximum)
         };
         tokio::time::sleep(Duration::from_millis(delay_ms)).await;

@@ -122,9 +122,10 @@ async fn node_that_was_not_rolled_back_with_the_voters_reports_a_gap_and_asks_fo
             futures::FutureExt::now_or_never(control.wait_for_divergence()).is_some(),
             control.confirm_version().await.is_err(),
             !control.confirm_version_without_leader().await,
+            !control.confirm_for_answers(async { control.confirm_version().await.is_ok() }).await,
             cluster.get_control(others[0]).get_state().find_open_gap().is_some(),
         ];
-        assert_eq!(verdicts, [is_rolled_back; 5], "seed={seed} node_count={node_count}");
+        assert_eq!(verdicts, [is_rolled_back; 6], "seed={seed} node_count={node_count}");
         assert_eq!(control.get_status().stop_reason, None);
     }
 }

@@ -45,7 +45,6 @@ const MAX_CONCURRENT_SHARDS: usize = 32;
 const CLOCK_MARGIN_NS: i64 = 5 * NANOSECONDS_PER_SECOND;
 /// The log has an event at most this long after its receipt, unless the log has stalled.
 const LOG_DELAY_NS: i64 = 60 * NANOSECONDS_PER_SECOND;
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A saved event that matches the filter.
 #[derive(Clone, Debug)]
@@ -176,15 +175,13 @@ impl ScopedEngine {
     /// Returns a session on the latest committed state. An older state could pass for a rollback, and
     /// would leave a reader of a node that is cut off without events.
     async fn start_stream_session(&self) -> Result<Session, QueryError> {
-        let (mut session, control) = (self.start_lookup_session().await, &self.0.cluster.control);
-        // The log also grows while a gap is open, during which no state counts as confirmed.
-        if !session.is_state_confirmed {
-            let confirmation = tokio::time::timeout(CONFIRMATION_TIMEOUT, control.confirm_version()).await;
-            if !matches!(confirmation, Ok(Ok(_))) {
-                return Err(QueryError::Unavailable("no leader confirms this node's transparency log".into()));
-            }
-            session = self.create_session(true, true);
+        // The log also grows while a gap is open, during which no state counts as confirmed for a query.
+        if !self.0.cluster.confirm_version().await {
+            return Err(QueryError::Unavailable("no leader confirms this node's transparency log".into()));
         }
+        // The check of the era commits the expiries of a lost history.
+        self.0.cluster.control.confirm_lineage().await;
+        let session = self.create_session(true, true);
         match session.state.transparency.is_suspended() {
             true => Err(QueryError::Unavailable("the transparency log has not resumed since the restore".into())),
             false => Ok(session),

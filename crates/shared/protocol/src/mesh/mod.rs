@@ -23,6 +23,7 @@ use tokio::runtime::Handle;
 
 use self::caller::Link;
 use crate::TlsStream;
+use crate::hedge::LateNodes;
 use crate::tls::KeyRing;
 
 /// The ALPN name of this protocol version.
@@ -145,6 +146,7 @@ struct Shared {
     links: Mutex<BTreeMap<(NodeId, Channel), Arc<Link>>>,
     /// The links whose latest connection used the current key, and has had no response.
     unanswered_links: Mutex<BTreeSet<(NodeId, Channel)>>,
+    late_nodes: LateNodes,
     tasks: TaskGroup,
     /// The runtime that started the mesh.
     runtime: Handle,
@@ -210,6 +212,7 @@ impl Mesh {
             robot_handler: RwLock::default(),
             links: Mutex::default(),
             unanswered_links: Mutex::default(),
+            late_nodes: LateNodes::default(),
             tasks: TaskGroup::default(),
             runtime: Handle::current(),
         });
@@ -227,6 +230,11 @@ impl Mesh {
     /// Returns this node's id.
     pub fn get_node_id(&self) -> NodeId {
         self.0.node_id
+    }
+
+    /// Returns what this node's reads have learned about slow nodes.
+    pub fn get_late_nodes(&self) -> &LateNodes {
+        &self.0.late_nodes
     }
 
     /// Returns the bound address.
