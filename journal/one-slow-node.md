@@ -31,9 +31,15 @@ each node in turn. Each node is slow for 5 s. The healthy tail is the simulated 
 | Paused | 95, 591, 2,311 | 54, 309, 525 |
 | 5% of its packets are up to 500 ms late | 77, 502, 1,011 | 53, 328, 965 |
 
+`scenarios/gray-node.toml` at scale 0.2 ran three times, with both binaries at once, on a machine with a load average of 100. Live
+acknowledgements took 5 to 31 s at the p99 in both, so these runs decide nothing. The queries' p99 was 14.8, 15.5 and 15.9 s before, and 2.3, 14.2 and 2.0 s
+after. In two of the three runs, both binaries failed the audit with `FalseIncompleteness`, which is not traced.
+
 ## Open
 
 - Packet loss misses the target of twice the healthy p99. The likely cause is a request that the lossy node plans: it waits for other nodes, so its
   heartbeats go on. That wait cannot be told from an overloaded cluster, where a hedge does harm. Its test bounds the p90.
 - A count, and a comparison of branches, call a replica that has just answered, without a hedge. A pause between the two calls costs their timeout.
 - A response whose body has begun moves only after 5 s without an answer to a health check, unless it is a part.
+- With the new schedule, extended seed 17 of the simulation once gave a robot whose window had expired as `selected` in an export and not in the query.
+  Both answers named the window as `expired`. The cause is not traced; no rule of location changed here.
