@@ -89,8 +89,8 @@ async fn plan_query(
         Err(error) if request.format.is_none() => return Err(error),
         result => result.is_ok(),
     };
+    let queries = &principal.admit_query(&state, &selection.site).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
-    let queries = &principal.open_queries(&state);
     let run = async {
         Ok(match can_client_evaluate {
             true => queries.run_client_query(selection, request.format.is_some()).await?,

@@ -178,8 +178,8 @@ async fn run_query(
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let window = selection.window();
+    let queries = principal.admit_query(&state, &selection.site).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
-    let queries = principal.open_queries(&state);
     let ((), result) = tokio::try_join!(audit, async { Ok(queries.list_events(selection).await?) })?;
     check_window(&state, &request.selection, window)?;
     audit_other_sites(&state, &principal, "query", result.get_answer()).await?;
@@ -218,7 +218,7 @@ pub(crate) async fn gather_export(
     let redaction = Redaction { types: request.redacted_types.clone(), robots: request.redacted_robots.clone() };
     // A misspelled name would disclose the payloads that it was meant to withhold.
     let prefetch = prefetch.filter(|_| redaction == Redaction::default());
-    let (queries, (sender, mut receiver)) = (principal.open_queries(state), mpsc::channel(1));
+    let (queries, (sender, mut receiver)) = (principal.admit_query(state, &selection.site).await?, mpsc::channel(1));
     let issuer = queries.create_part_issuer(&principal.name, redaction);
     let export =
         queries.run_export(selection, prefetch.is_some().then_some((&issuer, sender)), &state.node.transparency);

@@ -87,8 +87,9 @@ async fn search_events(
         let is_current =
             || time_zones.keys().eq(&sites) && list_time_zones(&state, &principal, &request.selection) == time_zones;
         let search = convert_search(&request, selections)?;
+        let queries = principal.admit_query(&state, &request.selection.site).await?;
         try_join_all(sites.iter().map(|site| state.record_audit(&principal, "search", Some(site), &request))).await?;
-        let (mut progress, queries) = (search.subscribe_to_progress(), principal.open_queries(&state));
+        let mut progress = search.subscribe_to_progress();
         let mut outcome = async move { queries.search(search).await }.boxed();
         // A refusal before the scan starts keeps its status, so that a client can try another node.
         tokio::select! {

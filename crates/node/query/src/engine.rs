@@ -1,4 +1,4 @@
-//! The query engine of one node: its limits, and the attempts of each query.
+//! The query engine of one node: its shared state, and the attempts of each query.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,13 +8,14 @@ use std::time::Duration;
 use cbb_consensus::Control;
 use cbb_evidence::{Answer, EvidenceError, Selection, SiteScope};
 use cbb_format::ChainId;
-use cbb_platform::{Permit, Platform, WorkClass};
+use cbb_platform::Platform;
 use cbb_protocol::Mesh;
 use cbb_replica::Replica;
 use cbb_storage::Store;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::admission::Admission;
 use crate::cluster::Cluster;
 use crate::fetch::Fetcher;
 use crate::handlers::register_handlers;
@@ -23,34 +24,30 @@ use crate::planner::Planner;
 use crate::response::BodyLease;
 use crate::session::Session;
 use crate::shard_client::ShardClient;
-use crate::slots::{Slot, SlotPool};
+use crate::site_slots::register_arbiter;
+use crate::slots::SlotPool;
 use crate::timing::PhaseTimer;
 use crate::{EventList, QueryError, QueryOptions, QueryResult, QueryStats, Question, Search, SizeExcess};
 
-/// A client reads three parts at a time from each replica, and some from two.
-const PARTS_PER_OPEN_QUERY: usize = 6;
 /// A query starts again when a replica set changes or a replica fails under it.
 const MAX_ATTEMPTS: usize = 3;
 /// For this long, an attempt during which the shard map changed does not count. A drain changes it many times in a row.
 const SHARD_MOVE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a query waits for the registration of a saved chain. It covers an election.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a query waits for its turn to gather evidence.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A query that finds no space is too large only if others hold at most one part in this many of that space.
 const NEGLIGIBLE_SPACE_DIVISOR: u64 = 16;
 
 pub(crate) struct Engine {
     pub(crate) cluster: Arc<Cluster>,
     replica: Replica,
-    options: Arc<QueryOptions>,
+    pub(crate) options: Arc<QueryOptions>,
     pub(crate) stats: Arc<QueryStats>,
-    open_slots: SlotPool,
-    /// One for each part that is being sent.
-    pub(crate) part_slots: SlotPool,
+    /// One for each query or part, until its response ends.
+    pub(crate) open_slots: SlotPool,
     /// One for each open event stream.
     pub(crate) stream_slots: SlotPool,
-    memory_shortage: watch::Sender<()>,
+    pub(crate) memory_shortage: watch::Sender<()>,
     /// For each robot name, the last chain that was not registered in time. While it is still
     /// unregistered, no query waits for that robot.
     overdue_chains: Mutex<BTreeMap<String, ChainId>>,
@@ -61,16 +58,12 @@ fn count_used_bytes() -> u64 {
 }
 
 impl Engine {
-    pub(crate) fn create_lease(&self, slot: Slot) -> BodyLease {
-        BodyLease { _slot: slot, memory_shortage: self.memory_shortage.subscribe() }
-    }
-
     /// Makes the `error` of an ended query retryable if other queries held the space that it lacked.
     /// `initial_bytes` were in use at its start.
     fn account_for_other_queries(&self, error: QueryError, initial_bytes: u64) -> QueryError {
         let QueryError::TooLarge(SizeExcess::OutOfSpace(cause)) = &error else { return error };
-        // The query's own jobs can still hold memory.
-        let has_other_queries = self.open_slots.count_held() + self.part_slots.count_held() > 0;
+        // The query's own jobs can still hold memory, and the query holds one slot.
+        let has_other_queries = self.open_slots.count_held() > 1;
         let other_bytes = initial_bytes.max(if has_other_queries { count_used_bytes() } else { 0 });
         if other_bytes <= cause.used_bytes / NEGLIGIBLE_SPACE_DIVISOR {
             return error;
@@ -113,13 +106,13 @@ impl QueryEngine {
         options: QueryOptions,
     ) -> Self {
         register_handlers(platform.clone(), &mesh, control.clone(), store, replica.clone(), verdicts);
+        register_arbiter(platform.clone(), &mesh, options.max_running_queries);
         platform.scheduler.queries.set_capacity(options.max_running_queries, usize::MAX);
         Self(Arc::new(Engine {
             cluster: Arc::new(Cluster { platform, mesh, control }),
             replica,
             stats: Arc::default(),
             open_slots: SlotPool::new(options.max_open_queries),
-            part_slots: SlotPool::new(PARTS_PER_OPEN_QUERY * options.max_open_queries),
             stream_slots: SlotPool::new(crate::event_stream::MAX_OPEN_STREAMS),
             memory_shortage: watch::Sender::new(()),
             overdue_chains: Mutex::default(),
@@ -129,7 +122,7 @@ impl QueryEngine {
 
     /// Returns the interface that answers a caller who may read `sites`.
     pub fn with_scope(&self, sites: SiteScope) -> ScopedEngine {
-        ScopedEngine(self.0.clone(), Arc::new(sites), 0, DeferredPayloads::Withheld)
+        ScopedEngine(self.0.clone(), Arc::new(sites), 0, DeferredPayloads::Withheld, None)
     }
 
     /// Returns the counters.
@@ -147,17 +140,28 @@ enum DeferredPayloads {
 
 /// The only source of answers. Each has no more than its [`SiteScope`] permits, in every encoding.
 #[derive(Clone)]
-pub struct ScopedEngine(pub(crate) Arc<Engine>, pub(crate) Arc<SiteScope>, pub(crate) u64, DeferredPayloads);
+pub struct ScopedEngine(
+    pub(crate) Arc<Engine>,
+    pub(crate) Arc<SiteScope>,
+    pub(crate) u64,
+    DeferredPayloads,
+    Option<Arc<Admission>>,
+);
 
 impl ScopedEngine {
     /// Charges the queries to `user`, who gets an equal share of a busy node.
     pub fn with_user(self, user: &str) -> Self {
-        Self(self.0, self.1, cbb_format::codec::compute_checksum(user.as_bytes()).into(), self.3)
+        Self(self.0, self.1, cbb_format::codec::compute_checksum(user.as_bytes()).into(), self.3, self.4)
     }
 
     /// Also reads the payloads whose expiry is deferred. Only the evaluation of a hold may do that.
     pub fn with_deferred_payloads(self) -> Self {
-        Self(self.0, self.1, self.2, DeferredPayloads::Read)
+        Self(self.0, self.1, self.2, DeferredPayloads::Read, self.4)
+    }
+
+    /// Returns an engine whose calls use `admission`. With `None`, each call takes its own slots of this node.
+    pub(crate) fn with_admission(&self, admission: Option<Arc<Admission>>) -> Self {
+        Self(self.0.clone(), self.1.clone(), self.2, self.3, admission)
     }
 
     /// Answers `selection`. Dropping the future or the result cancels the work.
@@ -211,7 +215,7 @@ impl ScopedEngine {
         self.run_attempts(|session| async move { (session.search(search).await, session) }).await
     }
 
-    /// Admits a query, and counts its outcome.
+    /// Runs the attempts of a query within its admission, and counts its outcome.
     pub(crate) async fn run_attempts<T, F>(
         &self,
         attempt: impl Fn(Session) -> F,
@@ -219,13 +223,13 @@ impl ScopedEngine {
     where
         F: Future<Output = (Result<(Answer, T), QueryError>, Session)>,
     {
-        let result = async {
-            let (open_slot, _running_slot) = self.acquire_slots().await?;
-            let initial_bytes = count_used_bytes();
-            let result = self.retry_if_interrupted(attempt, open_slot).await;
-            result.map_err(|error| self.0.account_for_other_queries(error, initial_bytes))
+        let admission = match &self.4 {
+            Some(admission) => admission.clone(),
+            None => self.acquire_slots(None).await?,
         };
-        let result = result.await;
+        let initial_bytes = count_used_bytes();
+        let result = self.retry_if_interrupted(attempt, admission.lease.clone()).await;
+        let result = result.map_err(|error| self.0.account_for_other_queries(error, initial_bytes));
         let stats = &self.0.stats;
         match &result {
             Ok(_) => stats.answered_count.fetch_add(1, Ordering::Relaxed),
@@ -235,29 +239,6 @@ impl ScopedEngine {
             Err(_) => 0,
         };
         result
-    }
-
-    /// Returns a slot among the open queries.
-    pub(crate) fn acquire_open_slot(&self) -> Result<BodyLease, QueryError> {
-        self.0.open_slots.try_acquire(self.2).map(|slot| self.0.create_lease(slot)).ok_or_else(|| {
-            let limit = self.0.options.max_open_queries;
-            QueryError::Overloaded(format!(
-                "this node has reached its limit of {limit} open queries, and this user an equal share; retry"
-            ))
-        })
-    }
-
-    /// Returns a slot among the open queries and one among the running queries.
-    async fn acquire_slots(&self) -> Result<(BodyLease, Permit), QueryError> {
-        let (open_slot, running_slots) = (self.acquire_open_slot()?, &self.0.cluster.platform.scheduler.queries);
-        let running_slot =
-            running_slots.acquire_within((WorkClass::Query, self.2), 1, QUEUE_TIMEOUT).await.ok_or_else(|| {
-                let count = running_slots.get_held();
-                QueryError::Overloaded(format!(
-                    "this node runs {count} other queries, which is all that its load allows; retry"
-                ))
-            })?;
-        Ok((open_slot, running_slot))
     }
 
     async fn retry_if_interrupted<T, F>(

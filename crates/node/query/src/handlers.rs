@@ -1,4 +1,4 @@
-//! Admits the reads of other nodes, checks their shard maps, and passes them to the replica's side of queries.
+//! Schedules the reads of other nodes, checks their shard maps, and passes them to the replica's side of queries.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,8 +29,8 @@ use crate::service::{Service, ServiceError};
 use crate::stream_service::PlanStream;
 use crate::targets::CheckTargets;
 
-/// How long a read waits for its turn if it can be refused, or for the control state that its sender has.
-pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a read waits for the control state that its sender has.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The flow of the reads that only running queries make. Those have had their user's turn at their coordinator.
 const UNKNOWN_USER: u64 = 0;
@@ -110,7 +110,7 @@ impl Handlers {
         mesh.register_with_attachment(move |_, read: R, _| {
             let handlers = handlers.clone();
             async move {
-                match handlers.admit(get_user(&read), serve(handlers.service.clone(), read)).await {
+                match handlers.run_in_turn(get_user(&read), serve(handlers.service.clone(), read)).await {
                     Ok((response, attachment)) => (Ok(response), vec![attachment]),
                     Err(error) => (Err(error.to_string()), Vec::new()),
                 }
@@ -129,7 +129,7 @@ impl Handlers {
             let handlers = handlers.clone();
             async move {
                 handlers
-                    .admit(UNKNOWN_USER, serve(handlers.service.clone(), read))
+                    .run_in_turn(UNKNOWN_USER, serve(handlers.service.clone(), read))
                     .await
                     .map_err(|error| error.to_string())
             }
@@ -146,16 +146,14 @@ impl Handlers {
             async move {
                 let ShardRequest { shard, epoch, state_version, user, read } = request;
                 let catch_up = handlers.service.control.wait_for_version(epoch);
-                if tokio::time::timeout(QUEUE_TIMEOUT, catch_up).await.is_err() {
+                if tokio::time::timeout(CATCH_UP_TIMEOUT, catch_up).await.is_err() {
                     return ShardResponse::Failed(format!("it has not seen epoch {epoch} of shard {shard}"));
                 }
                 // Catching up must precede the read, and the check of the epoch must follow it:
                 // a replica drops a shard's data only after it has seen the next epoch.
                 let was_up_to_date = handlers.replica.is_up_to_date(shard);
                 let robots = read.list_robots();
-                let admission = handlers.service.platform.scheduler.admit_read(user, Some(QUEUE_TIMEOUT));
-                let Some(_permit) = admission.await else { return ShardResponse::Overloaded };
-                let result = serve(handlers.service.clone(), read).await;
+                let result = handlers.run_in_turn(user, serve(handlers.service.clone(), read)).await;
                 if let Some(state_version) = handlers.find_newer_version(shard, epoch, state_version, &robots) {
                     return ShardResponse::NewerEpoch { state_version };
                 }
@@ -186,9 +184,9 @@ impl Handlers {
         (!is_member || !robots.iter().all(is_in_shard) || has_new_import).then_some(state.version)
     }
 
-    /// Runs a read that continues a query. It is never refused, which would waste the query's earlier reads.
-    async fn admit<T>(&self, user: u64, read: impl Future<Output = T>) -> T {
-        let _permit = self.service.platform.scheduler.admit_read(user, None).await;
+    /// Runs `read` in the turn of `user`. Its query has been admitted, so it is never refused.
+    async fn run_in_turn<T>(&self, user: u64, read: impl Future<Output = T>) -> T {
+        let _permit = self.service.platform.scheduler.admit_read(user).await;
         read.await
     }
 }

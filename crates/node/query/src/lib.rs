@@ -7,8 +7,9 @@
 //! Modules point one way. From the bottom: `messages` has the calls between nodes, and `service` with the modules
 //! that extend it answers them from the store. `cluster`, `shard_client`, `fetch` and `planner` each add one step
 //! of reading from other nodes. A `session` holds one of each for an attempt, and a `loader` its evidence.
-//! `gather`, `explain` and `cluster_search` answer questions, and `engine` admits and retries them.
+//! `gather`, `explain` and `cluster_search` answer questions, `admission` admits them, and `engine` retries them.
 
+mod admission;
 mod alignment;
 mod ancestor_loader;
 mod ancestors;
@@ -75,6 +76,7 @@ mod service;
 mod session;
 mod shard_client;
 mod site_scan;
+mod site_slots;
 mod slots;
 mod statements;
 mod stream_service;

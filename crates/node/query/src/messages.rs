@@ -47,8 +47,6 @@ pub(crate) enum ShardResponse<T> {
     NewerEpoch { state_version: u64 },
     /// The read needs more entries than [`Scope::max_entry_count`].
     TooLarge { entry_count: u64 },
-    /// Other reads have waited for a while, so the query must be repeated later.
-    Overloaded,
     /// The replica cannot answer, for the given cause.
     Failed(String),
 }

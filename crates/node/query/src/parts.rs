@@ -189,7 +189,8 @@ impl ScopedEngine {
     pub fn create_part_issuer(&self, user: &str, redaction: Redaction) -> PartIssuer {
         let (nonce, issued_at) =
             (self.0.cluster.platform.generate_random(), self.0.cluster.platform.clock.get_wall_time());
-        PartIssuer { engine: self.clone(), user: user.to_owned(), redaction, nonce, issued_at }
+        // The body of a bundle keeps its issuer, and must not keep the running slots.
+        PartIssuer { engine: self.with_admission(None), user: user.to_owned(), redaction, nonce, issued_at }
     }
 
     /// Streams the sections of the part that `ticket` permits `user` to fetch.
@@ -198,9 +199,7 @@ impl ScopedEngine {
         let key = engine.cluster.control.get_state().transparency.settings.derive_recorder_key();
         let (_nonce, issuer, sections): (u128, NodeId, Vec<PartSection>) =
             TicketKey::new(&key, user, &self.1).open_ticket(ticket, now)?;
-        let slot = engine.part_slots.try_acquire(self.2).map(|slot| engine.create_lease(slot));
-        let slot = slot
-            .ok_or_else(|| QueryError::Overloaded("other readers leave this node no slot for a part; retry".into()))?;
+        let slot = self.acquire_part_slot()?;
         // A ticket can be older than an expiry. Like a query, the issuer and a node without a majority go on unconfirmed.
         let cluster = &engine.cluster;
         let is_confirmed = cluster.confirm_for_answers().await;

@@ -1,6 +1,7 @@
 //! Response bodies, which end when their reader leaves or stalls.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,8 +22,9 @@ const SHORTAGE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub type Body = BoxStream<'static, io::Result<Bytes>>;
 
 /// A response's share of the node, which it holds until its body ends.
+#[derive(Clone)]
 pub(crate) struct BodyLease {
-    pub _slot: Slot,
+    pub _slot: Arc<Slot>,
     /// Changes when a query is refused because others hold the memory.
     pub memory_shortage: watch::Receiver<()>,
 }
@@ -89,7 +91,7 @@ mod tests {
             let _held = &sender;
             Ok(part)
         });
-        let slot = SlotPool::new(1).try_acquire(0).unwrap();
+        let slot = Arc::new(SlotPool::new(1).try_acquire(0).unwrap());
         (start_body(source, BodyLease { _slot: slot, memory_shortage: memory_shortage.subscribe() }), receiver)
     }
 

@@ -153,10 +153,6 @@ impl ShardClient {
             return Err(QueryError::Interrupted(format!("shard {} has a newer epoch", shard.id)));
         }
         let is_quorum = is_quorum(&responses);
-        if let Some((node, _)) = responses.iter().find(|(_, it)| !is_quorum && matches!(it, ShardResponse::Overloaded))
-        {
-            return Err(QueryError::Overloaded(format!("other queries take all reads of node {node}; retry")));
-        }
         let complete_since = find_intact_duration(shard, &responses)
             .filter(|_| !is_quorum)
             .zip(self.cluster.platform.clock.get_upper_bound())

@@ -1,4 +1,4 @@
-//! Limits the open queries or parts of a node, and gives each user a share of them.
+//! Limits the open responses or streams of a node, and gives each user a share of them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,10 +29,15 @@ impl SlotPool {
 
     /// Returns a slot if the pool is below its limit, or `user` is below an equal share of that limit.
     pub fn try_acquire(&self, user: u64) -> Option<Slot> {
+        self.try_acquire_below(user, self.limit)
+    }
+
+    /// Like [`Self::try_acquire`], with `limit` in place of the pool's own.
+    pub fn try_acquire_below(&self, user: u64, limit: usize) -> Option<Slot> {
         let mut held_counts = self.held_counts.lock();
         let held_count = held_counts.get(&user).copied().unwrap_or(0);
         let user_count = held_counts.len() + usize::from(held_count == 0);
-        if held_counts.values().sum::<usize>() >= self.limit && held_count >= self.limit / user_count {
+        if held_counts.values().sum::<usize>() >= limit && held_count >= limit / user_count {
             return None;
         }
         held_counts.insert(user, held_count + 1);

@@ -4,9 +4,12 @@
 //! look the same. So a node sends [heartbeats](crate::progress) for each request,
 //! and when they lag the client also sends the request to the next node. The
 //! first response wins. Every route is idempotent for this reason.
+//!
+//! A refusal with a retry time holds for the cluster. The client then asks no other node before that time.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +42,8 @@ const UNCHECKED_ENDPOINT_COUNT: usize = 3;
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 /// Overloaded nodes are retried this many times as long.
 const OVERLOAD_RETRY_FACTOR: u32 = 2;
+/// A retry time is extended by a random part of up to this many percent, so that refused clients do not return together.
+const MAX_JITTER_PERCENT: u32 = 50;
 /// Shorter than the time after which a node closes an idle connection.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long nodes that refuse connections are retried; covers a process that has just been started.
@@ -148,6 +153,8 @@ pub struct Client {
     authorization: Option<HeaderValue>,
     /// The endpoint that is tried first: the last one that answered.
     preferred_index: Arc<AtomicUsize>,
+    /// Each random number is the hash of the next value of this counter.
+    random_counter: Arc<AtomicU64>,
     retry_timeout: Duration,
     handle_cached_response: fn(),
     handle_unarchived_change: fn(UnarchivedChange),
@@ -180,16 +187,17 @@ impl Client {
             endpoints: endpoints.collect::<Result<_, ConfigError>>()?,
             authorization: authorization.transpose()?,
             preferred_index: Arc::default(),
+            random_counter: Arc::new(RandomState::new().hash_one(()).into()),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             handle_cached_response: || {},
             handle_unarchived_change: |_| {},
         })
     }
 
-    /// Sends every request through `transport`.
+    /// Sends every request through `transport`, and makes the random choices reproducible.
     pub fn with_transport(self, transport: Transport) -> Self {
         let replace = |endpoint: &Endpoint| Endpoint { transport: Some(transport.clone()), ..endpoint.clone() };
-        Self { endpoints: self.endpoints.iter().map(replace).collect(), ..self }
+        Self { endpoints: self.endpoints.iter().map(replace).collect(), random_counter: Arc::default(), ..self }
     }
 
     /// Calls `handle_cached_response` if no node could confirm that the response to a `GET` is current.
@@ -218,6 +226,7 @@ impl Client {
             endpoints: [self.endpoints[index % self.endpoints.len()].clone()].into(),
             authorization: self.authorization.clone(),
             preferred_index: Arc::default(),
+            random_counter: Arc::default(),
             retry_timeout: Duration::ZERO,
             handle_cached_response: || {},
             handle_unarchived_change: |_| {},
@@ -303,11 +312,18 @@ impl Client {
                 _ => return result,
             };
             let delay = result.as_ref().err().and_then(ApiError::get_retry_delay);
+            let delay = delay.map(|delay| delay + delay * self.draw_below(MAX_JITTER_PERCENT as usize) as u32 / 100);
             if start.elapsed() + delay.unwrap_or_default() >= retry_timeout {
                 return result;
             }
             sleep(delay.unwrap_or(RETRY_INTERVAL)).await;
         }
+    }
+
+    /// Returns a random number below `limit`, or 0 if `limit` is 0.
+    fn draw_below(&self, limit: usize) -> usize {
+        let counter = self.random_counter.fetch_add(1, Ordering::Relaxed);
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(counter) as usize % limit.max(1)
     }
 
     /// Yields the endpoints in the order in which to try them. The first few are in the configured order. The
@@ -331,6 +347,7 @@ impl Client {
         loop {
             // The last of these attempts is on a node that has answered a health check.
             let can_hedge = request.can_hedge() && attempts.len() <= UNCHECKED_ENDPOINT_COUNT;
+            let is_overloaded = unavailable_error.as_ref().and_then(ApiError::get_retry_delay).is_some();
             let choose_next = async {
                 if let Some(timer) = &stall_timer {
                     can_hedge.then_some(())?;
@@ -341,7 +358,7 @@ impl Client {
             let finished = tokio::select! {
                 biased;
                 Some(finished) = attempts.next() => Some(finished),
-                Some(index) = choose_next => {
+                Some(index) = choose_next, if !is_overloaded => {
                     let timer = stall_timer.insert(Arc::default()).clone();
                     attempts.push(async move { (index, self.try_endpoint(index, request, &timer).await) });
                     continue;
@@ -352,7 +369,6 @@ impl Client {
             match finished {
                 None => {
                     // A node that is cut off is also idle, so its answer must not win by the others' overload.
-                    let is_overloaded = unavailable_error.as_ref().and_then(ApiError::get_retry_delay).is_some();
                     return first_result
                         .filter(|_| !is_overloaded)
                         .unwrap_or(Err(unavailable_error.unwrap_or(ApiError::Unreachable { failures })));
@@ -360,7 +376,12 @@ impl Client {
                 Some((_, Err(ApiError::Unreachable { failures: causes }))) => {
                     failures.extend(causes);
                 }
-                Some((_, Err(error))) if is_unavailable(&error) => {
+                Some((index, Err(error))) if is_unavailable(&error) => {
+                    if error.get_retry_delay().is_some() {
+                        // The limit can be that node's own, so the next round starts at any other node.
+                        let next_index = index + 1 + self.draw_below(self.endpoints.len() - 1);
+                        self.preferred_index.store(next_index % self.endpoints.len(), Ordering::Relaxed);
+                    }
                     unavailable_error =
                         unavailable_error.into_iter().chain([error]).max_by_key(ApiError::get_retry_delay);
                 }
@@ -474,10 +495,29 @@ mod tests {
             endpoints: (1..=50).map(create_endpoint).collect(),
             authorization: None,
             preferred_index: Arc::default(),
+            random_counter: Arc::default(),
             retry_timeout: Duration::ZERO,
             handle_cached_response: || {},
             handle_unarchived_change: |_| {},
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn asks_one_node_for_each_retry_time_of_an_overloaded_cluster() {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let transport: Transport = Arc::new(move |request| {
+            sender.send((request.url().port(), Instant::now())).unwrap();
+            let body = r#"{"code": "unavailable", "message": "overloaded", "retry_after_s": 2}"#;
+            Box::pin(async move { Ok(http::Response::builder().status(503).body(body).unwrap().into()) })
+        });
+        let client = Client { retry_timeout: DEFAULT_RETRY_TIMEOUT, ..create_client(transport) };
+        let error = client.fetch_bytes(&Request::get("/v1/sites")).await;
+        assert!(error.unwrap_err().get_retry_delay().is_some());
+        let requests = Vec::from_iter(receiver.try_iter());
+        assert!((10..=15).contains(&requests.len()), "{requests:?}");
+        assert!(requests.windows(2).all(|pair| pair[0].0 != pair[1].0), "{requests:?}");
+        let delays = std::collections::BTreeSet::from_iter(requests.windows(2).map(|pair| pair[1].1 - pair[0].1));
+        assert!(delays.len() > 5 && delays.iter().all(|delay| delay.as_secs() == 2), "{delays:?}");
     }
 
     #[tokio::test(start_paused = true)]

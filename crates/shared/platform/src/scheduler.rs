@@ -53,13 +53,21 @@ pub struct Scheduler {
     /// The queries that gather evidence.
     pub queries: FairPool,
     backlog_delay: Mutex<Duration>,
+    core_count: Mutex<Option<usize>>,
 }
 
 impl Default for Scheduler {
     fn default() -> Self {
         let [transfers, frames, uploaders, queries] =
             [IDLE_TRANSFER_BYTES, IDLE_TRANSFER_BYTES, MAX_UPLOADER_COUNT, 1].map(FairPool::new);
-        Self { transfers, frames, uploaders, queries, backlog_delay: Mutex::default() }
+        Self {
+            transfers,
+            frames,
+            uploaders,
+            queries: queries.with_guaranteed_shares(),
+            backlog_delay: Mutex::default(),
+            core_count: Mutex::default(),
+        }
     }
 }
 
@@ -70,14 +78,11 @@ impl Scheduler {
         self.frames.set_capacity(budget_bytes / 2 * FRAME_SHARE_COUNT, budget_bytes / 2);
     }
 
-    /// Waits for the turn of one read for `user`. With a `timeout`, see [`FairPool::acquire_within`].
-    pub async fn admit_read(&self, user: u64, timeout: Option<Duration>) -> Option<Permit> {
-        let (flow, limit) = ((WorkClass::Query, user), self.transfers.get_limit());
+    /// Waits for the turn of one read for `user`.
+    pub async fn admit_read(&self, user: u64) -> Permit {
+        let limit = self.transfers.get_limit();
         let cost = READ_BYTES.clamp(limit / MAX_CONCURRENT_READS, limit / MIN_CONCURRENT_READS);
-        match timeout {
-            Some(timeout) => self.transfers.acquire_within(flow, cost, timeout).await,
-            None => Some(self.transfers.acquire(flow, cost).await),
-        }
+        self.transfers.acquire((WorkClass::Query, user), cost).await
     }
 
     /// Whether transfers are in progress that have not yet yielded all that they can.
@@ -88,6 +93,11 @@ impl Scheduler {
     /// Notes the time from the start of the latest batch of backlog to its quorum.
     pub fn set_backlog_delay(&self, delay: Duration) {
         *self.backlog_delay.lock() = delay;
+    }
+
+    /// Returns the `core_count` of the latest [`Self::adapt_limits`].
+    pub fn get_core_count(&self) -> Option<usize> {
+        *self.core_count.lock()
     }
 
     /// Shrinks or grows the pools. Call it ten times a second.
@@ -108,6 +118,7 @@ impl Scheduler {
             MIN_UPLOADER_COUNT..=usize::MAX,
             MAX_UPLOADER_COUNT,
         );
+        *self.core_count.lock() = core_count;
         let max_query_count = core_count.map_or(usize::MAX, |count| count * MAX_QUERIES_PER_CORE);
         self.queries.adapt_limit(to_lateness(congestion.must_queries_yield), 1..=max_query_count, usize::MAX);
     }

@@ -201,6 +201,8 @@ impl Simulation {
 }
 
 #[cfg(test)]
+mod admission_tests;
+#[cfg(test)]
 mod stream_tests;
 #[cfg(test)]
 mod tests;
