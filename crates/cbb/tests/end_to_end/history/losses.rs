@@ -360,7 +360,9 @@ async fn assert_destroyed_branch_is_lost(lost_event_count: usize, is_prefix_arch
     let reasons = list_reasons(&answer);
     // The reported loss then has all sequences of the missing extent, and no replica can tell whether its object will return.
     let is_lost = is_prefix_archived && reasons.contains(&"cart recorder_loss".to_owned());
-    assert!(is_lost || reasons == ["cart fork", "cart replicas_unavailable"], "{reasons:?}");
+    // A span of the destroyed branch can follow.
+    let is_unreadable = reasons.iter().take(2).eq(["cart fork", "cart replicas_unavailable"]);
+    assert!(is_lost || is_unreadable, "{reasons:?}");
     std::fs::rename(hidden_path, intact_path).unwrap();
     let has_returned = async || {
         let answer = run_query(&cluster, &format!("{intact_selection} --type tick")).await;

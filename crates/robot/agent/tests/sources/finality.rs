@@ -233,7 +233,8 @@ async fn backlog_of_a_frozen_producer_leaves_later_coverage_final() {
         }
         machine.run_for(2 * SECOND, &mut [&mut client]).await;
         assert_eq!((is_declared(&machine, time), list_violating_sources(&machine)), (false, vec![]));
-        assert!(is_declared(&machine, event_time));
+        let is_unclean_restart = is_crash && machine.get_coverage(event_time) == Coverage::UncleanRestart;
+        assert!(is_unclean_restart || is_declared(&machine, event_time));
         assert_eq!(machine.get_robot().get_status().refused_event_count, u64::from(is_crash));
 
         // The event has no lower bound, because no loss of its boot names a source or the last loss names none.

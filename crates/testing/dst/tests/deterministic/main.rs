@@ -51,9 +51,9 @@ fn keeps_every_promise_in_extended_seeds_10_to_24() {
 }
 
 #[test]
-fn keeps_every_promise_in_recovery_seeds_23_to_63() {
+fn keeps_every_promise_in_recovery_seeds_23_to_95() {
     let outcomes =
-        run_in_parallel((23..64).filter(|seed| is_recovery_seed(*seed)).map(|seed| (seed, Variant::default())));
+        run_in_parallel((23..96).filter(|seed| is_recovery_seed(*seed)).map(|seed| (seed, Variant::default())));
     outcomes.iter().for_each(|outcome| assert_eq!(outcome.describe_failure(), None));
     let counters = [
         "acts in a lost period",
