@@ -37,3 +37,6 @@ No test was dropped or moved into the simulation. On a fresh clone of 109e3893, 
 - `witness_refuses_and_reports_a_cluster_that_was_rolled_back` enrolled a robot after the rollback, and raced with the gap that refuses enrolments.
 - `abandoned_import_of_lost_replicas_becomes_a_finding` failed once, because `cbb status` did not yet report the import. We suspected a follower that lagged, and let the test wait, which then timed out.
   It was a bug of the product (`import.md`), and the test no longer waits for the report.
+
+**Open: an unconfirmed registry after a rolling restart.** `rolling_addition_of_an_unreachable_archive_keeps_enrolments_and_a_confirmed_registry` timed out in one of three runs of CI, and in 1 of 24 runs alone.
+In CI all three nodes had restarted. A guess, not traced: the last node was the leader, and its successor had restarted too recently to inherit the lineage check, which then waits for the archive.
