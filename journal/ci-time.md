@@ -39,4 +39,5 @@ No test was dropped or moved into the simulation. On a fresh clone of 109e3893, 
   It was a bug of the product (`import.md`), and the test no longer waits for the report.
 
 **Open: an unconfirmed registry after a rolling restart.** `rolling_addition_of_an_unreachable_archive_keeps_enrolments_and_a_confirmed_registry` timed out in one of three runs of CI, and in 1 of 24 runs alone.
-In CI all three nodes had restarted. A guess, not traced: the last node was the leader, and its successor had restarted too recently to inherit the lineage check, which then waits for the archive.
+In CI all three nodes had restarted. The likely cause is read in the code, and not confirmed: `track_continuity` sets `has_run_since_check` in the background, and sleeps after a failed confirmation.
+A query on that node can confirm the registry sooner. If the leader stops in between, no majority has the flag, and the next era waits for the archive. Every confirmation of a checked era should set the flag.
